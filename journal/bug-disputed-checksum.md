@@ -17,5 +17,7 @@ fastest, since a follower sees only its leader's report.
 
 **Test.** `TestMembersStopAnsweringIfNoMajorityAgrees`, `TestAbsentMemberDecidesDisputedChecksum`.
 
-**What remains.** Two members that diverge in the same way are a majority. They keep answering, and the intact member stops.
-No fix was tried. `TestKnownBugEquallyDivergedMembersOutvoteTheIntactOne` shows it.
+**A wrong majority.** Two members that diverge in the same way, through a snapshot or a common defect, were a majority and kept answering. The checksums
+cannot tell that from one divergent member. Every member therefore stores the ID of an outvoted member, and refuses clients until an operator has removed
+or emptied it. The cost is that one divergent member stops the store until then. A corrupt file does not, because its own checksum shows who is wrong.
+The tests are `TestOutvotedMemberIsRememberedUntilItIsEmptied` and `TestEquallyDivergedMembersAnswerNoClientUntilAnOperatorDecides`.

@@ -17,4 +17,9 @@ lost changes are older if clients wrote after the rollback.
 terms are random, so the kept log cannot tell which of its terms the branches share.
 
 **Test.** `TestResolutionEndsBranchAtItsLastWrite`. Its first version passed without the fix, because its clock command had no uptime and
-was ignored. `TestKnownBugResolutionNamesNoForkBeforeALaterWrite` shows what remains.
+was ignored.
+
+**After later writes.** That time was still too late if the rolled-back group had taken writes. But a log can lose acknowledged entries only at a restart of
+the group after which a data node is silent. The index now keeps the time before such a restart until every data node has reported, and the command prints it.
+It is earlier than necessary if a node was already silent at an earlier restart. Salvage does not use it. The tests are
+`TestResolutionNamesTheForkBeforeALaterWrite` and `TestRollbackOfAllMembersStopsClusterUntilResolved`.

@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
@@ -168,6 +169,24 @@ func (c *memberResolveCommand) Run(ctx context.Context) error {
 	}
 	if err := c.reportNewLineage(ctx); err != nil || c.JSON {
 		return err
+	}
+	return c.reportForkTime(ctx)
+}
+
+func (c *memberResolveCommand) reportForkTime(ctx context.Context) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	result, _, err := client.Query(ctx, indexquery.Query{Restores: true})
+	if err != nil {
+		return err
+	}
+	if forkTime := result.Restores.GetLastPoint().ForkTime; forkTime != 0 {
+		fmt.Printf("That time is the kept branch's last write. The lost changes are newer than %s: repeat those.\n",
+			formatTime(time.UnixMilli(forkTime)))
+		return nil
 	}
 	fmt.Println("That time is the kept branch's last write. If it is after the rollback of the disks, the lost " +
 		"changes are older: repeat those since the state to which the disks returned.")

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -133,7 +134,7 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	oldObjects := bucket.PutRandomObjects("old-", 5, 1000)
 	metaNames, dataNames := cluster.ListNames(harness.RoleMeta), cluster.ListNames(harness.RoleData)
 	cluster.Terminate(metaNames...)
-	oldDisks := map[string]string{}
+	oldDisks, copiedAt := map[string]string{}, time.Now()
 	for _, name := range metaNames {
 		oldDisks[name] = cluster.SnapshotDisk(name)
 	}
@@ -174,7 +175,10 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
 
 	cluster.Start(dataNames...)
-	cluster.Run("member", "resolve", "--open", "meta-2")
+	_, advice, _ := strings.Cut(cluster.Run("member", "resolve", "--open", "meta-2"), "lost changes are newer than ")
+	forkedAt, err := time.Parse(time.RFC3339+": repeat those.\n", advice)
+	require.NoError(t, err)
+	require.False(t, forkedAt.After(copiedAt), "the fork is at %v, after the copy at %v", forkedAt, copiedAt)
 	require.False(t, cluster.WaitUntilSettled().Settings.CollectionEnabled)
 	bucket.RequireObjects(oldObjects)
 	bucket.RequireObjects(bucket.PutRandomObjects("new-", 5, 1000))

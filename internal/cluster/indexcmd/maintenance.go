@@ -26,6 +26,9 @@ type Maintenance struct {
 	LatestWallTime int64 `cbor:"110,keyasint,omitempty"`
 	// HasSingleClock accompanies AdvanceClock in a group of one voter, and needs model.Format4.
 	HasSingleClock bool `cbor:"150,keyasint,omitempty"`
+	// MayHaveForked may accompany AdvanceClock, and needs model.Format4. It is true if the term began after a restart
+	// of the group and a data node has not reported its witness since, and false if all have.
+	MayHaveForked *bool `cbor:"151,keyasint,omitempty"`
 }
 
 // AdvanceClock moves the replicated clocks, and with them the generation (invariant I4).

@@ -15,6 +15,8 @@ type RestorePoint struct {
 	Time int64 `cbor:"5,keyasint,omitempty"`
 	// MutationTime is the timestamp of the last write or delete, but at most a minute after Time.
 	MutationTime int64 `cbor:"6,keyasint,omitempty"`
+	// ForkTime, unless zero, precedes the changes that a resolution has discarded. It needs model.Format4.
+	ForkTime int64 `cbor:"151,keyasint,omitempty"`
 }
 
 // RestoredChangeQuery asks whether a key was deleted or updated in place in the last one to two grace periods

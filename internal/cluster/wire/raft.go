@@ -126,6 +126,8 @@ type MemberReport struct {
 	DiffersFromMajority bool `cbor:"46,keyasint,omitempty"`
 	// DisputedIndex is the index of the newest checksum on which the reachable voters differ without a majority.
 	DisputedIndex uint64 `cbor:"80,keyasint,omitempty"`
+	// OutvotedID is the Raft ID of a member whose checksum has contradicted the majority's, or zero.
+	OutvotedID uint64 `cbor:"150,keyasint,omitempty"`
 	// RetainedIndex is the index after which a leader keeps its log for other members. It is nil for a
 	// follower, and before release 0.3.0.
 	RetainedIndex *uint64 `cbor:"50,keyasint,omitempty"`

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
-	"photostore/test/knownbug"
 )
 
 func TestResolutionEndsBranchAtItsLastWrite(t *testing.T) {
@@ -18,35 +16,36 @@ func TestResolutionEndsBranchAtItsLastWrite(t *testing.T) {
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	writtenAt := f.requireCommit(f.buildPut(bucket, "photo")).ModifiedAt
-	f.advanceLeaderClock(time.Hour)
-	require.Equal(t, writtenAt, f.resolveFork(t))
+	f.advanceLeaderClock(time.Hour, nil)
+	require.Equal(t, writtenAt, f.resolveFork(t).Time)
 }
 
-func (f *fixture) advanceLeaderClock(elapsed time.Duration) {
+func (f *fixture) advanceLeaderClock(elapsed time.Duration, mayHaveForked *bool) {
 	f.now = f.now.Add(elapsed)
 	clock := &indexcmd.AdvanceClock{Uptime: f.state.Load().Uptime + elapsed, WallTime: f.now.UnixMilli()}
-	f.requireCommit(indexcmd.Command{Maintenance: &indexcmd.Maintenance{AdvanceClock: clock}})
+	f.requireCommit(indexcmd.Command{
+		Maintenance: &indexcmd.Maintenance{AdvanceClock: clock, MayHaveForked: mayHaveForked},
+	})
 }
 
-// resolveFork returns the time of the restore point.
-func (f *fixture) resolveFork(t *testing.T) int64 {
+func (f *fixture) resolveFork(t *testing.T) indexquery.RestorePoint {
 	require.NoError(t, f.StartLineage(f.GetPosition(), model.RestoreUnknown))
-	return f.query(indexquery.Query{Restores: true}).Restores.GetLastPoint().Time
+	return f.query(indexquery.Query{Restores: true}).Restores.GetLastPoint()
 }
 
-// The lost branch began after the first write. Nothing in the kept log says so.
-func TestKnownBugResolutionNamesNoForkBeforeALaterWrite(t *testing.T) {
+// All data nodes report after the first restart, and not after the second and the third.
+func TestResolutionNamesTheForkBeforeALaterWrite(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	f.advanceLeaderClock(time.Hour, new(true))
+	f.advanceLeaderClock(time.Hour, new(false))
 	forkedAt := f.requireCommit(f.buildPut(bucket, "before-rollback")).ModifiedAt
-	f.advanceLeaderClock(time.Hour)
-	f.requireCommit(f.buildPut(bucket, "after-rollback"))
-	var violation error
-	if pointTime := f.resolveFork(t); pointTime > forkedAt {
-		violation = fmt.Errorf("the restore point is %d ms after the fork", pointTime-forkedAt)
+	for _, mayHaveForked := range []*bool{new(true), nil, new(true)} {
+		f.advanceLeaderClock(time.Hour, mayHaveForked)
+		f.requireCommit(f.buildPut(bucket, "after-rollback"))
 	}
-	knownbug.ExpectFailure(t, violation)
+	require.Equal(t, forkedAt, f.resolveFork(t).ForkTime)
 }
 
 func TestRestoreActivatesPendingDataKey(t *testing.T) {

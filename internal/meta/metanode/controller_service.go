@@ -70,7 +70,7 @@ func previewChange(_ context.Context, runner *controller.Runner, change *ring.Ch
 
 func (n *node) buildStatus(ctx context.Context, runner *controller.Runner, _ *rpc.Empty) (*statusapi.Status, error) {
 	// A leader that was replaced without noticing must not report.
-	if err := n.group.ReadBarrier(ctx); err != nil {
+	if err := cmp.Or(n.group.ReadBarrier(ctx), n.checkIndexesAgree()); err != nil {
 		return nil, err
 	}
 	status := runner.BuildStatus()

@@ -73,6 +73,7 @@ func (n *leaderTerm) runMaintenance(ctx context.Context) {
 		if position := slices.IndexFunc(commands, isClockAdvance); position >= 0 {
 			commands[position].Maintenance.LatestWallTime = latest.UnixMilli()
 			commands[position].Maintenance.HasSingleClock = n.group.GetStatus().CountVoters() == 1
+			commands[position].Maintenance.MayHaveForked = n.rollbacks.assessFork()
 			defer n.hasAdvancedClock.Store(true)
 		}
 		if update := n.planIndexFull(); update != nil {

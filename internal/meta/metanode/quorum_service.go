@@ -23,6 +23,9 @@ func (n *node) registerQuorumReadHandler(server *rpc.Server) {
 		if !n.rollbacks.hasConfirmedTerm(0) {
 			return nil, model.Errorf(model.CodeUnavailable, "the metadata node has not ruled out a rollback yet")
 		}
+		if err := n.checkIndexesAgree(); err != nil {
+			return nil, err
+		}
 		response, err := n.group.AnswerQuorumRead(request, lookUp)
 		if err != nil {
 			return nil, err

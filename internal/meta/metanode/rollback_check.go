@@ -48,6 +48,8 @@ type rollbackCheck struct {
 	mutex sync.Mutex
 	// checkedTerms holds, by disk, the term in which this member last found that disk's witness in its log.
 	checkedTerms map[model.DiskID]uint64
+	// reliesOnWitnesses means that fact 2 or MethodConfirmLog has confirmed the newest term.
+	reliesOnWitnesses bool
 }
 
 func newRollbackCheck(n *node, transport *rpc.Client, address string) *rollbackCheck {
@@ -80,10 +82,10 @@ func (c *rollbackCheck) confirmAppliedTerm(ctx context.Context) error {
 	return c.confirmTerm(ctx, c.node.group.GetStatus().Witness.Term)
 }
 
-// confirmTerm returns nil if minTerm or a later term is confirmed, and otherwise the reason for a refusal.
+// confirmTerm returns the reason for a refusal, unless minTerm or a later term is confirmed and the indexes agree.
 func (c *rollbackCheck) confirmTerm(ctx context.Context, minTerm uint64) error {
-	if c.hasConfirmedTerm(minTerm) {
-		return nil
+	if err := c.node.checkIndexesAgree(); err != nil || c.hasConfirmedTerm(minTerm) {
+		return err
 	}
 	group := c.node.group
 	if err := group.ReadBarrier(ctx); err != nil {
@@ -93,22 +95,25 @@ func (c *rollbackCheck) confirmTerm(ctx context.Context, minTerm uint64) error {
 	isNewGroup := group.GetCreatedGroup() == applied.Group && !c.hasConfirmedTerm(0)
 	// Before model.Format4 no commit has a durable witness.
 	if !isNewGroup && c.node.index.GetState().Format >= model.Format4 {
-		if refusal := c.checkDataNodes(applied.Term); refusal != nil {
-			if err := c.pollMembers(ctx, applied, refusal); err != nil {
-				return err
-			}
+		refusal := c.checkDataNodes(applied.Term)
+		if refusal == nil {
+			c.storeConfirmation(applied, true)
+			return nil
+		}
+		if err := c.pollMembers(ctx, applied, refusal); err != nil {
+			return err
 		}
 	}
-	c.storeConfirmation(applied)
+	c.storeConfirmation(applied, false)
 	return nil
 }
 
-func (c *rollbackCheck) storeConfirmation(applied model.Witness) {
+func (c *rollbackCheck) storeConfirmation(applied model.Witness, reliesOnWitnesses bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.hasConfirmedTerm(applied.Term) {
+		c.reliesOnWitnesses = reliesOnWitnesses
 		c.confirmed.Store(&applied)
-		clear(c.checkedTerms)
 	}
 }
 
@@ -127,7 +132,7 @@ func (c *rollbackCheck) checkHeartbeat(request *wire.HeartbeatRequest) error {
 	if !status.IsLeader {
 		return errNotLeader
 	}
-	if err := c.node.group.CheckWitness(request.Witness); err != nil || c.hasConfirmedTerm(status.Term) {
+	if err := c.node.group.CheckWitness(request.Witness); err != nil {
 		return err
 	}
 	c.mutex.Lock()
@@ -152,6 +157,26 @@ func (c *rollbackCheck) checkDataNodes(term uint64) error {
 		"the metadata group has restarted, and cannot rule out a rollback of its disks while %d data nodes are silent "+
 			"(%s); start them, or run 'photostore member confirm' if no metadata disk was rolled back",
 		len(names), strings.Join(names[:min(len(names), maxListedNodeCount)], ", "))
+}
+
+// assessFork returns the leader's value of indexcmd.Maintenance.MayHaveForked.
+func (c *rollbackCheck) assessFork() *bool {
+	placementMap := c.node.index.GetMap()
+	if placementMap == nil {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for node := range placementMap.Nodes() {
+		switch {
+		case c.checkedTerms[node.Disk] == c.confirmed.Load().Term:
+		case c.reliesOnWitnesses:
+			return new(true)
+		default:
+			return nil
+		}
+	}
+	return new(false)
 }
 
 // listAwaitedNodes returns the names of the unchecked data nodes, if they may hold all copies of a witness.
@@ -230,8 +255,10 @@ func (c *rollbackCheck) handleGetConfirmation(ctx context.Context, term *uint64)
 
 func (c *rollbackCheck) handleConfirmLog(ctx context.Context, operator string, _ *rpc.Empty) (*rpc.Empty, error) {
 	err := c.node.group.ReadBarrier(ctx)
-	if err == nil {
-		c.storeConfirmation(c.node.group.GetStatus().Witness)
+	if status := c.node.group.GetStatus(); !status.IsLeader {
+		err = errNotLeader
+	} else if err == nil {
+		c.storeConfirmation(status.Witness, true)
 	}
 	c.node.group.LogAdminAction("ConfirmLog", "", operator, err)
 	return nil, err

@@ -43,6 +43,8 @@ type State struct {
 	TicksSinceChecksum int `cbor:"7,keyasint,omitempty"`
 	// DiffersFromMajority is set while the last compared checksum of the member's state is not the majority's.
 	DiffersFromMajority bool `cbor:"8,keyasint,omitempty"`
+	// OutvotedID is the Raft ID of a member whose checksum has contradicted the majority's, or zero.
+	OutvotedID uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 // Log is the stored log. It is safe for concurrent use.

@@ -89,7 +89,21 @@ func (c *Core) compareChecksum(report wire.MemberReport) {
 	if c.role == raft.StateLeader && !report.DiffersFromMajority && c.isDisputed(report.Checksum) {
 		checksums.disputedIndex = max(checksums.disputedIndex, report.Checksum.Index)
 	}
+	c.storeOutvotedID(report.OutvotedID)
+	for _, member := range c.record.Members {
+		if areDifferent(c.getPeer(member.ID).report.Checksum, checksums.majority) {
+			c.storeOutvotedID(member.ID)
+		}
+	}
 	c.compareWithMajority()
+}
+
+// storeOutvotedID durably records id for Status.OutvotedMember, unless that names a member already.
+func (c *Core) storeOutvotedID(id uint64) {
+	if findMemberByID(c.record.Members, id) >= 0 && findMemberByID(c.record.Members, c.state.OutvotedID) < 0 {
+		c.state.OutvotedID = id
+		c.issueTask(AppendTask{mustSync: true})
+	}
 }
 
 // isDisputed reports whether a voter contradicts checksum, no majority agrees at its index, and no reachable

@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,7 +8,6 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
-	"photostore/test/knownbug"
 )
 
 // compareChecksums returns the names of the members that differ.
@@ -127,17 +125,25 @@ func TestMemberThatIsKnownToDifferDisputesNoChecksum(t *testing.T) {
 	c.commit(1)
 }
 
-func TestKnownBugEquallyDivergedMembersOutvoteTheIntactOne(t *testing.T) {
+func TestOutvotedMemberIsRememberedUntilItIsEmptied(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	require.Empty(t, c.compareChecksums())
 	damaged := []*member{c.waitForLeader(), c.listFollowers()[0]}
 	for _, m := range damaged {
 		c.applyUnloggedValue(m, "never proposed")
 	}
-	names := c.compareChecksums()
-	var violation error
-	if c.waitForOutcome(c.startRead(damaged[0])) == nil {
-		violation = fmt.Errorf("the damaged member %s answers, and %v count as diverged", damaged[0].name, names)
+	intact := c.listFollowers()[1]
+	require.Equal(t, []string{intact.name}, c.compareChecksums())
+	c.crash(c.members...)
+	c.start(damaged...)
+	c.waitForLeader()
+	for _, m := range damaged {
+		require.Equal(t, intact.name, m.core.GetStatus().OutvotedMember)
 	}
-	knownbug.ExpectFailure(t, violation)
+	c.start(intact)
+	c.restartOnDisk(intact, vfs.NewCrashableMem())
+	c.requireConverged()
+	for _, m := range c.members {
+		require.Empty(t, m.core.GetStatus().OutvotedMember)
+	}
 }

@@ -81,6 +81,9 @@ type Status struct {
 	// LeaderChangeCount is the number of times that this process has learned of a leader.
 	LeaderChangeCount                        int
 	IsFenced, IsCorrupt, DiffersFromMajority bool
+	// OutvotedMember names a member whose state has differed from the majority's, or is empty. Either may be wrong,
+	// so no client may be answered until an operator has removed or emptied that member.
+	OutvotedMember string
 	// QuorumReadID is the Raft ID while this member answers quorum reads, and otherwise zero.
 	QuorumReadID uint64
 }
@@ -106,6 +109,7 @@ func (c *Core) GetStatus() Status {
 		IsFenced:            c.state.Fence.IsSet(),
 		IsCorrupt:           c.health.isCorrupt,
 		DiffersFromMajority: c.state.DiffersFromMajority,
+		OutvotedMember:      c.getMemberName(c.state.OutvotedID),
 		InstallCount:        c.snapshot.installCount,
 		LearnerCount:        len(c.record.Members) - countVoters(c.record.Members),
 	}

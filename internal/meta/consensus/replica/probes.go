@@ -103,6 +103,7 @@ func (c *Core) GetReport() wire.MemberReport {
 		Fence:               c.state.Fence,
 		MajorityChecksum:    c.health.checksums.majority,
 		DisputedIndex:       c.health.checksums.disputedIndex,
+		OutvotedID:          c.state.OutvotedID,
 		DiffersFromMajority: c.state.DiffersFromMajority,
 		IsCorrupt:           c.health.isCorrupt,
 		DiscardedID:         c.chooseDiscardedMember(),

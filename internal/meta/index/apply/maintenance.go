@@ -58,6 +58,7 @@ func (t *Transaction) advanceClock(step *indexcmd.Maintenance) {
 	if command.Uptime <= t.Uptime {
 		return
 	}
+	t.recordPossibleFork(step.MayHaveForked)
 	elapsed := command.Uptime.Milliseconds() - t.Uptime.Milliseconds()
 	gain := max(0, t.GatewayTime-t.WallTime-elapsed)
 	if step.HasSingleClock && t.Format >= model.Format4 {

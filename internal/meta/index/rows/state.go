@@ -70,6 +70,8 @@ type Header struct {
 	UptimeSecondIndex model.LogIndex `cbor:"111,keyasint,omitempty"`
 	// MaxMarkerTime bounds the timestamps of the delete markers.
 	MaxMarkerTime int64 `cbor:"112,keyasint,omitempty"`
+	// ForkTime, unless zero, is the LeaderTime before the first term in which the log may have forked.
+	ForkTime int64 `cbor:"151,keyasint,omitempty"`
 }
 
 // State is the part of the index that is also held in memory. Its size does not depend on the

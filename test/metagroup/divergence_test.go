@@ -1,0 +1,64 @@
+package metagroup
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/base/codec"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index"
+	"photostore/test/harness"
+)
+
+// Two members have a bucket that the log never had.
+func TestEquallyDivergedMembersAnswerNoClientUntilAnOperatorDecides(t *testing.T) {
+	cluster := startForkCluster(t, 3)
+	bucket := cluster.CreateBucket("photos")
+	bucket.PutRandomObject("photo", 100)
+	state, err := cluster.ConnectMetadata().RefreshState(t.Context())
+	require.NoError(t, err)
+	cluster.Run("member", "verify")
+	unlogged := model.Proposal{Index: state.Index, Data: codec.Marshal(indexcmd.Batch{
+		Version: indexcmd.BatchVersion, Cluster: state.Cluster, Lineage: state.Lineage, Session: 1, Sequence: 1,
+		Generation: state.Generation + 1000, KnownIndex: state.Index, Time: time.Now().Add(time.Hour).UnixMilli(),
+		Commands: []indexcmd.Command{{CreateBucket: &model.Bucket{Name: "unlogged"}}},
+	})}
+	cluster.Terminate("meta-1", "meta-2")
+	for _, name := range []string{"meta-1", "meta-2"} {
+		stored, err := index.Open(index.Config{
+			Directory: filepath.Join(cluster.Dev.GetNodeDirectory(name), "index"), CacheBytes: 64 << 20,
+			Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		_, err = stored.Apply([]model.Proposal{unlogged}, stored.GetPosition())
+		require.NoError(t, err)
+		require.NoError(t, stored.Sync())
+		require.NoError(t, stored.Close())
+	}
+	cluster.Start("meta-1", "meta-2")
+	cluster.WaitForReadiness(cluster.ListNames(harness.RoleMeta)...)
+	require.Contains(t, cluster.TryRun("member", "verify").Stderr, "the index of meta-3 differs")
+
+	harness.WaitUntil(t, func() error {
+		if result := cluster.TryRun("status"); !strings.Contains(result.Stdout+result.Stderr, "member remove meta-3") {
+			return errors.New(result.Stdout + result.Stderr)
+		}
+		return nil
+	})
+	err = bucket.DeleteObject(t.Context(), "photo")
+	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
+	requireUnavailable(t, bucket, "photo")
+
+	cluster.Run("member", "remove", "meta-3")
+	cluster.WaitForReadiness("gateway-1")
+	_, err = bucket.GetObject(t.Context(), "photo")
+	require.NoError(t, err)
+}
