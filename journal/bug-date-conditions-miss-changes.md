@@ -2,7 +2,7 @@
 
 **Found by** the independent test of clients and connectors.
 
-**How it showed.** `If-Modified-Since` gave 304, and `If-Unmodified-Since` passed, after the newest version was deleted by its ID. They still do after an
+**How it showed.** `If-Modified-Since` gave 304, and `If-Unmodified-Since` passed, after the newest version was deleted by its ID. They also did after an
 overwrite within the same second.
 
 **Cause.** Both compared only the current version's `Last-Modified`, which has whole seconds, and is older than the deleted version's.
@@ -12,12 +12,17 @@ names the version. Its own `Last-Modified` stays valid, so a client that has jus
 
 **Cost.** Up to 7 bytes in the manifest of such a version.
 
-**What remains.** Two versions of one second give the client the same date, so the store receives the same request for both. These options were judged on paper:
+**Two objects of one second** give the client the same date, so the store receives the same request for both. The later one now has a flag, and its own date then counts
+as modified. The index keeps the date of an object that is deleted within its second in a row that keys share, so that a new object of that key gets the flag too.
+The cost: for such an object, a client that sends the `Last-Modified` that it has just read gets no 304, and gets 412 for `If-Unmodified-Since`. Each such delete also flags
+one in 262,144 of the other keys that are written in that second.
 
-| Option | Why not |
+The earlier of two such versions gets the flag when the removal of the later one makes it current. It lacks the flag if the later one was removed while noncurrent.
+A first version set that flag before format 4 too, and the members diverged in `TestRollingUpgradeKeepsEveryAnswerRight`.
+
+| Alternative | Why not |
 |---|---|
-| Count that second as modified | A client that sends the `Last-Modified` that it has just read would get 412 for good |
 | Give each version of a key a later second | A key that is written often gets dates far in the future, and `undo` would select the wrong versions |
 | Do so only in the header, by at most a second | It would differ from the listing, and a third write in that second is missed again |
 
-**Tests.** `TestAPI/DateConditionSeesReturnOfOlderVersion`. `TestKnownBugDateConditionMissesOverwriteWithinOneSecond` shows what remains.
+**Tests.** `TestAPI/DateConditionSeesReturnOfOlderVersion`, `TestAPI/DateConditionSeesOverwriteWithinOneSecond`.

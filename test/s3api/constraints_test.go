@@ -12,8 +12,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"photostore/test/knownbug"
 )
 
 // listFalseConstraints returns conditions, ranges and checksums that no mutation of an existing object satisfies.
@@ -214,19 +212,24 @@ func (c client) TestDateConditionSeesReturnOfOlderVersion(_ *testing.T) {
 	c.send("GET", "key?versionId="+older, "", "If-Modified-Since: "+newerDate).expectStatus(304)
 }
 
-func TestKnownBugDateConditionMissesOverwriteWithinOneSecond(t *testing.T) {
-	t.Parallel()
-	c := startEnvironment(t, 0).newClient(t, "http")
-	var previousDate string
-	for attempt := range 1000 {
-		c.send("PUT", "key", fmt.Sprint(attempt)).expectStatus(200)
-		date := c.send("HEAD", "key", "").header.Get("Last-Modified")
-		if date == previousDate {
-			knownbug.ExpectFailure(t, checkStatus(c.send("GET", "key", "", "If-Modified-Since: "+date), 200))
+func (c client) TestDateConditionSeesOverwriteWithinOneSecond(t *testing.T) {
+	for _, isDeletedFirst := range []bool{false, true} {
+		var key string
+		var dates [2]string
+		for attempt := 0; attempt == 0 || dates[0] != dates[1]; attempt++ {
+			require.Less(t, attempt, 1000, "no two writes had the same date")
+			key = fmt.Sprint("key-", isDeletedFirst, "-", attempt)
+			for index := range dates {
+				if isDeletedFirst {
+					c.send("DELETE", key, "").expectStatus(204)
+				}
+				c.send("PUT", key, fmt.Sprint(index)).expectStatus(200)
+				dates[index] = c.send("HEAD", key, "").header.Get("Last-Modified")
+			}
 		}
-		previousDate = date
+		c.send("GET", key, "", "If-Modified-Since: "+dates[0]).expectStatus(200).expectBody("1")
+		c.send("GET", key, "", "If-Unmodified-Since: "+dates[0]).expectError(412, "PreconditionFailed")
 	}
-	knownbug.ExpectFailure(t, nil)
 }
 
 // minio-go repeats the upload's checksum type with each part.

@@ -37,6 +37,8 @@ type Object struct {
 	IsNullVersion bool
 	// ModifiedAt is in milliseconds since the Unix epoch.
 	ModifiedAt int64
+	// SharesDate means that another object of the same second has been current under Key. It needs Format4.
+	SharesDate bool
 	// PromotedAt, unless zero, is when the removal of a newer version last made this one current. It needs Format4.
 	PromotedAt     int64
 	IsDeleteMarker bool

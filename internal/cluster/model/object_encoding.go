@@ -30,6 +30,7 @@ const (
 	flagCompositeChecksum
 	flagOrigin
 	flagPromoted
+	flagSharedDate
 	flagLimit
 )
 
@@ -149,6 +150,7 @@ func (o *Object) computeFlags() (flags uint64) {
 	setFlag(flagParts, o.PartCount != 0 || len(o.Parts) > 0)
 	setFlag(flagCompositeChecksum, o.Checksum.IsComposite)
 	setFlag(flagOrigin, o.Origin.IsKnown)
+	setFlag(flagSharedDate, o.SharesDate)
 	setFlag(flagPromoted, o.PromotedAt != 0)
 	return flags
 }
@@ -194,6 +196,7 @@ func (o *Object) DecodeManifest(key string, data []byte) error {
 	reader := fieldReader{data: data}
 	format, flags := o.readSummary(key, &reader)
 	hasSeals := format == sealedManifestFormat
+	o.SharesDate = flags&flagSharedDate != 0
 	o.Attributes.IsPublic = flags&flagPublic != 0
 	o.Checksum.IsComposite = flags&flagCompositeChecksum != 0
 	if flags&flagPromoted != 0 {

@@ -25,15 +25,19 @@ type readConditions struct {
 func (c readConditions) evaluate(object *model.Object) (isModified bool, err error) {
 	modifiedAt := object.ModifiedAt / 1000 // Last-Modified has whole seconds.
 	isModifiedSince := func(date int64) bool {
+		if date == modifiedAt {
+			return c.isLatest && object.SharesDate
+		}
 		// A date between the version's own and its promotion comes from a newer version that was deleted.
-		return modifiedAt > date || (c.isLatest && modifiedAt < date && date <= object.PromotedAt/1000)
+		return modifiedAt > date || (c.isLatest && date <= object.PromotedAt/1000)
 	}
 	if c.ifMatch != "" {
 		if !matchETagList(c.ifMatch, object) {
 			return false, model.Errorf(model.CodePreconditionFailed, "the object's ETag is not in If-Match")
 		}
 	} else if date, isValid := parseDate(c.ifUnmodifiedSince); isValid && isModifiedSince(date) {
-		return false, model.Errorf(model.CodePreconditionFailed, "the object was modified after If-Unmodified-Since")
+		return false, model.Errorf(model.CodePreconditionFailed,
+			"the object was modified after If-Unmodified-Since, or more than once within that second")
 	}
 	if c.ifNoneMatch != "" {
 		// If-None-Match compares weakly. Proxies that compress a response weaken its tag.

@@ -231,8 +231,8 @@ func runWorkload(t *testing.T, seed uint64) *fixture {
 	w := &workload{fixture: newFixture(t, seed)}
 	w.bucket = w.createBucket(model.Bucket{Name: "photos"})
 	w.reference = reference{
-		versions: map[string][]model.Object{},
-		uploads:  map[model.UploadID]*referenceUpload{}, lastID: uint64(w.bucket),
+		versions: map[string][]model.Object{}, writtenDates: map[string]int64{},
+		uploads: map[model.UploadID]*referenceUpload{}, lastID: uint64(w.bucket),
 	}
 	for i := range batchCount {
 		w.applyRandomBatch(i > batchCount/4)

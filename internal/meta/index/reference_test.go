@@ -12,7 +12,9 @@ import (
 
 // reference is a plain in-memory model of one bucket, against which the index is compared.
 type reference struct {
-	versioning model.Versioning
+	// writtenDates holds the second of each key's last object.
+	writtenDates map[string]int64
+	versioning   model.Versioning
 	// versions has each key's versions, newest first.
 	versions map[string][]model.Object
 	uploads  map[model.UploadID]*referenceUpload
@@ -61,6 +63,10 @@ func (r *reference) addVersion(object model.Object, now int64) indexcmd.CommandR
 	if object.Origin.IsKnown && latest != nil && !latest.IsDeleteMarker {
 		object.Origin.Predecessor = latest.Version
 	}
+	object.SharesDate = !object.IsDeleteMarker && r.writtenDates[object.Key] == now/1000
+	if !object.IsDeleteMarker {
+		r.writtenDates[object.Key] = now / 1000
+	}
 	if object.IsNullVersion {
 		r.removeVersion(object.Key, model.NullVersion)
 	}
@@ -103,9 +109,14 @@ func (r *reference) applyCommand(command indexcmd.Command, now int64) (result in
 		}
 		newest := r.findVersion(key, model.LatestVersion)
 		wasNewest := newest != nil && newest == r.findVersion(key, version)
+		var removedDate int64
+		if wasNewest && !newest.IsDeleteMarker {
+			removedDate = newest.ModifiedAt / 1000
+		}
 		result = r.removeVersion(key, version)
 		if remaining := r.versions[key]; wasNewest && len(remaining) > 0 && !remaining[0].IsDeleteMarker {
 			remaining[0].PromotedAt = now
+			remaining[0].SharesDate = remaining[0].SharesDate || remaining[0].ModifiedAt/1000 == removedDate
 		}
 		return result
 	case command.UpdateObject != nil:

@@ -116,7 +116,7 @@ var errNoSuchKey = model.Errorf(model.CodeNoSuchKey, "the key does not exist")
 // the object's version and timestamp.
 func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.CommandResult {
 	object.Version, object.ModifiedAt = model.VersionID(t.assignID()), t.selectVersionTime(key)
-	object.PromotedAt = 0
+	object.PromotedAt, object.SharesDate = 0, t.isDateShared(key, object)
 	object.IsNullVersion = key.bucket.Versioning != model.VersioningEnabled
 	t.recordOrigin(key, object)
 	var replaced *rows.Version
@@ -172,6 +172,7 @@ func (t *Transaction) replaceCurrentRow(key keyState, row *rows.Version) {
 			t.writer.RecordCreatedKey(rowKey)
 		}
 	} else if key.current != nil {
+		t.recordHiddenDate(key)
 		t.deleteRow(rowKey)
 	}
 }
@@ -258,6 +259,11 @@ func (t *Transaction) removeVersion(key keyState, row *rows.Version) {
 	t.deleteHistoryRow(key.ObjectKey, next)
 	if t.Format >= model.Format4 && row.Version > next.Version {
 		next.PromotedAt = max(t.batch.time, row.ModifiedAt, row.PromotedAt)
+	}
+	if t.Format >= model.Format4 && key.current != nil {
+		next.SharesDate = next.SharesDate ||
+			next.ModifiedAt/millisecondsPerSecond == key.current.ModifiedAt/millisecondsPerSecond
+		t.recordHiddenDate(key)
 	}
 	t.replaceCurrentRow(key, next)
 }

@@ -48,6 +48,8 @@ const (
 	TableNullVersion Table = 'n'
 	// TableRemovedDelete has the result of Reader.ReadRemovedDeleteTime for each slot of a ChangeHash.
 	TableRemovedDelete Table = 'm'
+	// TableHiddenDate has the result of Reader.ReadHiddenDate for each slot of a ChangeHash.
+	TableHiddenDate Table = 'h'
 
 	TableUsage Table = 'U'
 

@@ -70,6 +70,8 @@ type Header struct {
 	UptimeSecondIndex model.LogIndex `cbor:"111,keyasint,omitempty"`
 	// MaxMarkerTime bounds the timestamps of the delete markers.
 	MaxMarkerTime int64 `cbor:"112,keyasint,omitempty"`
+	// MaxHiddenDate bounds the values in TableHiddenDate.
+	MaxHiddenDate int64 `cbor:"152,keyasint,omitempty"`
 	// ForkTime, unless zero, is the LeaderTime before the first term in which the log may have forked.
 	ForkTime int64 `cbor:"151,keyasint,omitempty"`
 }
