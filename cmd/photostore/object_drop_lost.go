@@ -25,6 +25,8 @@ func (c *objectDropLostCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
+	// Every data node may be lost. A rollback of the removals only brings back versions that cannot be read.
+	client.AllowCommitsWithoutWitness()
 	if !c.DryRun {
 		if err := checkMirrorsKeepLostObjects(ctx, client); err != nil {
 			return err

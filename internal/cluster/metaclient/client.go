@@ -70,6 +70,8 @@ type Client struct {
 	lastReadError atomic.Pointer[error]
 	// seedError is the last error of checkFirstState.
 	seedError atomic.Pointer[error]
+	// isWitnessOptional is set by AllowCommitsWithoutWitness.
+	isWitnessOptional atomic.Bool
 	// lastCommitError is that of the last attempt to commit a batch, or nil if it succeeded.
 	lastCommitError atomic.Pointer[error]
 

@@ -72,6 +72,9 @@ func (c *Client) CommitAllFor(
 	return results, nil
 }
 
+// AllowCommitsWithoutWitness sets wire.CommitRequest.IsWitnessOptional in all later commits.
+func (c *Client) AllowCommitsWithoutWitness() { c.isWitnessOptional.Store(true) }
+
 func (c *Client) runCommits(ctx context.Context) {
 	c.commitPipeline.run(ctx, func() (func(), bool) {
 		batch, hasMore := c.TakeBatch()
@@ -91,6 +94,7 @@ func (c *Client) sendBatch(ctx context.Context, batch *CommitBatch) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request := wire.CommitRequest{Witness: c.GetState().Witness, Batch: codec.Marshal(built), Operator: c.operator}
+	request.IsWitnessOptional = c.isWitnessOptional.Load()
 	var response *wire.CommitResponse
 	attempts, err := c.retryOnLeader(ctx, func(ctx context.Context, address string) (err error) {
 		request.Timing = c.DescribeTiming(batch)

@@ -43,6 +43,8 @@ type CommitRequest struct {
 	Operator string `cbor:"20,keyasint,omitempty"`
 	// Timing is nil in a request of a release before 0.3.0.
 	Timing *arrivals.Timing `cbor:"45,keyasint"`
+	// IsWitnessOptional lets the batch of an admin command succeed although no data node stores its witness.
+	IsWitnessOptional bool `cbor:"150,keyasint,omitempty"`
 }
 
 // CommitResponse carries an encoded BatchResult, and a state that includes the batch.

@@ -98,13 +98,11 @@ func isFromS3Client(command indexcmd.Command) bool {
 // isSafeToLose selects the admin commands that succeed without a witness, because a recovery uses them before the
 // data nodes run. Their loss only brings back a refusal, or the former rate of background work.
 func isSafeToLose(command indexcmd.Command) bool {
-	if update := command.UpdateSettings; update != nil {
-		return *update == indexcmd.UpdateSettings{
-			Open: update.Open, BackgroundPaused: update.BackgroundPaused,
-			BackgroundBytesPerSecond: update.BackgroundBytesPerSecond,
-		}
+	update := command.UpdateSettings
+	return update != nil && *update == indexcmd.UpdateSettings{
+		Open: update.Open, BackgroundPaused: update.BackgroundPaused,
+		BackgroundBytesPerSecond: update.BackgroundBytesPerSecond,
 	}
-	return command.DeleteObject != nil && command.DeleteObject.IsLost
 }
 
 // awaitRound returns after a round that covers every entry that was applied before the call, if request needs one.
@@ -123,8 +121,9 @@ func (w *witnessWriter) awaitRound(ctx context.Context, request *wire.CommitRequ
 	round := w.nextRound
 	w.mutex.Unlock()
 	wait.Notify(w.wakeups)
+	isFromOperator := request.Operator != "" && !request.IsWitnessOptional
 	isRequired := slices.ContainsFunc(batch.Commands, func(command indexcmd.Command) bool {
-		return isFromS3Client(command) || (request.Operator != "" && !isSafeToLose(command))
+		return isFromS3Client(command) || (isFromOperator && !isSafeToLose(command))
 	})
 	var timeout <-chan time.Time
 	if !isRequired {
