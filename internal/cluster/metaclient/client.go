@@ -107,6 +107,7 @@ func New(config Config) *Client {
 		c.minHedgeInterval = backgroundHedgeDelay
 	}
 	c.transport.UseRelays(c.listRelays)
+	c.transport.UseFallbackRelays(c.listFallbackRelays)
 	c.currentMap.Store(&cachedMap{})
 	c.commitPipeline = newPipeline(commitOverlapDelay, maxBatchesInFlight)
 	c.commitPipeline.getMinInterval = c.GetCommitInterval

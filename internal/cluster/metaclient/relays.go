@@ -9,7 +9,7 @@ import (
 const maxRelayCandidates = 4
 
 // listRelays returns nodes through which address may be reachable: other members for a member, and
-// live data nodes for a data node, so that blobs never load the metadata group.
+// live data nodes for a data node, so that blobs do not load the metadata group.
 func (c *Client) listRelays(address string) []string {
 	candidates := c.router.listMembers()
 	if !slices.Contains(c.router.getAddresses(), address) {
@@ -18,6 +18,15 @@ func (c *Client) listRelays(address string) []string {
 	candidates = slices.DeleteFunc(candidates, func(candidate string) bool { return candidate == address })
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	return candidates[:min(len(candidates), maxRelayCandidates)]
+}
+
+// listFallbackRelays returns the members for a data node. Its copies count as long as a member can connect
+// to it (CheckAddress), so they must be readable through that member.
+func (c *Client) listFallbackRelays(address string) []string {
+	if slices.Contains(c.router.getAddresses(), address) {
+		return nil
+	}
+	return c.router.listMembers()
 }
 
 func (c *Client) listLiveDataNodes() (addresses []string) {

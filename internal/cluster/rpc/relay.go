@@ -56,11 +56,21 @@ func (s *Server) ServeRelay(client *Client, limitBytes int64) {
 // address. UseRelays is called before the first call.
 func (c *Client) UseRelays(listRelays func(address string) []string) { c.routes.UseRelays(listRelays) }
 
+// UseFallbackRelays is UseRelays for the nodes that serve as relays only if no other does.
+func (c *Client) UseFallbackRelays(listRelays func(address string) []string) {
+	c.routes.UseFallbackRelays(listRelays)
+}
+
 // CountRelayedPeers returns the number of peers that the client reaches through a relay.
 func (c *Client) CountRelayedPeers() int { return c.routes.CountRelayedPeers() }
 
 // CheckRoute reports that a call to address is late or has failed. It does not block.
 func (c *Client) CheckRoute(address string) { c.routes.CheckRoute(address) }
+
+// WaitForRoute returns when the check of address in progress, if any, has chosen a route, or when ctx ends.
+func (c *Client) WaitForRoute(ctx context.Context, address string) {
+	c.routes.WaitForRoute(ctx, address)
+}
 
 // routeTransport implements relay.Transport.
 type routeTransport struct{ client *Client }

@@ -78,6 +78,9 @@ func (p peers) FetchAll(ctx context.Context, startFetch func() *reconcile.Fetch,
 		if errors.Is(outcome.Err, context.Canceled) {
 			outcome.Err = cmp.Or(context.Cause(sourceContexts[outcome.Fetch.Address]), outcome.Err)
 		}
+		if outcome.Err != nil && model.CodeOf(outcome.Err) != model.CodeOverloaded {
+			p.client.CheckRoute(outcome.Fetch.Address)
+		}
 		deliver(p.storeDataKeys(ctx, outcome))
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 	"photostore/internal/gateway/admission"
 )
 
@@ -17,6 +18,8 @@ const (
 	readTimeout = 4 * time.Second
 	// maxReadRounds counts the passes over a blob's holders, with a map refresh between them.
 	maxReadRounds = 3
+	// maxRouteWait bounds the wait for relays before the last round.
+	maxRouteWait = time.Second
 
 	// rangePromotionDivisor bounds the extra bytes that ranged reads fetch for the cache to a quarter.
 	rangePromotionDivisor = 4
@@ -127,9 +130,24 @@ func (c *Client) fetchRange(
 		if round == maxReadRounds || c.getTime()-read.startedAt >= readTimeout {
 			return nil, model.Errorf(model.CodeUnavailable, "no replica of blob %s is readable: %v", blob.ID, readErr)
 		}
+		if round == maxReadRounds-1 {
+			c.waitForRoutes(ctx, placementMap, blob.ID)
+		}
 		placementMap, err = c.refreshMapAfterDelay(ctx)
 		if err != nil {
 			return nil, err
+		}
+	}
+}
+
+// waitForRoutes lets the last round of a read use the relays of the live holders. A refused connection fails
+// a round sooner than a relay is found.
+func (c *Client) waitForRoutes(ctx context.Context, placementMap *ring.Map, blob model.BlobID) {
+	ctx, cancel := context.WithTimeout(ctx, maxRouteWait)
+	defer cancel()
+	for _, id := range placementMap.LocateBlob(blob).ListHolders() {
+		if holder := placementMap.GetNode(id); !holder.Health.IsDown {
+			c.transport.WaitForRoute(ctx, holder.Address)
 		}
 	}
 }

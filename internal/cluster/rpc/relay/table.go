@@ -11,6 +11,8 @@
 //     connections fail with rpc.ErrRerouted, and later calls travel inside calls to the relay.
 //  4. The check repeats every routeCheckInterval while the peer has a relay.
 //
+// A fallback relay is used only for as long as no other relay reaches the peer.
+//
 // For example, a gateway is cut from rack C. Its write to nodes A1, B1 and C1 is late at 40 ms. At
 // 190 ms it pings C1 through A2, and at 265 ms it sends the blob for C1 to A2.
 package relay
@@ -18,6 +20,7 @@ package relay
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,22 +55,29 @@ type Table struct {
 	transport Transport
 	// listRelays is nil if the client uses no relays.
 	listRelays func(address string) []string
+	// listFallbackRelays is nil if the client has none.
+	listFallbackRelays func(address string) []string
 	// relays maps a peer's address to its relay's. It is replaced under mutex, never modified.
 	relays atomic.Pointer[map[string]string]
 
 	mutex sync.Mutex
-	// checkedAddresses holds the peers whose check is in progress.
-	checkedAddresses map[string]struct{}
+	// checkedAddresses holds the peers whose check is in progress. Each channel is closed at its first result.
+	checkedAddresses map[string]chan struct{}
 }
 
 // NewTable returns a table in which every route is direct.
 func NewTable(transport Transport) *Table {
-	return &Table{transport: transport, checkedAddresses: map[string]struct{}{}}
+	return &Table{transport: transport, checkedAddresses: map[string]chan struct{}{}}
 }
 
 // UseRelays enables CheckRoute. listRelays returns a few nodes that serve as relays and may reach
 // address. UseRelays is called before the first call.
 func (t *Table) UseRelays(listRelays func(address string) []string) { t.listRelays = listRelays }
+
+// UseFallbackRelays is UseRelays for the nodes that serve as relays only if no other does.
+func (t *Table) UseFallbackRelays(listRelays func(address string) []string) {
+	t.listFallbackRelays = listRelays
+}
 
 // GetRelay returns the address of the relay for address, or "" if its route is direct.
 func (t *Table) GetRelay(address string) string { return t.getRelays()[address] }
@@ -105,21 +115,39 @@ func (t *Table) CheckRoute(address string) {
 	}
 	t.mutex.Lock()
 	_, isChecked := t.checkedAddresses[address]
-	t.checkedAddresses[address] = struct{}{}
+	if !isChecked {
+		t.checkedAddresses[address] = make(chan struct{})
+	}
+	hasResult := t.checkedAddresses[address]
 	t.mutex.Unlock()
 	if isChecked {
 		return
 	}
 	t.transport.Go(func(ctx context.Context) {
-		t.followRoute(ctx, address)
+		reportResult := sync.OnceFunc(func() { close(hasResult) })
+		defer reportResult()
+		t.followRoute(ctx, address, reportResult)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		delete(t.checkedAddresses, address)
 	})
 }
 
+// WaitForRoute returns when the check of address in progress, if any, has chosen a route, or when ctx ends.
+func (t *Table) WaitForRoute(ctx context.Context, address string) {
+	t.mutex.Lock()
+	hasResult, isChecked := t.checkedAddresses[address]
+	t.mutex.Unlock()
+	if isChecked {
+		select {
+		case <-hasResult:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // followRoute checks address until its route is direct.
-func (t *Table) followRoute(ctx context.Context, address string) {
+func (t *Table) followRoute(ctx context.Context, address string, reportResult func()) {
 	// Most late peers are only busy. A ping would cost each of them a handshake for each caller.
 	receivedBytes := t.transport.CountReceivedBytes(address)
 	if wait.Sleep(ctx, directPingLead) != nil || t.transport.CountReceivedBytes(address) != receivedBytes {
@@ -127,16 +155,23 @@ func (t *Table) followRoute(ctx context.Context, address string) {
 	}
 	for relay := ""; ; {
 		isDirect := false
-		if relay != "" {
-			relay, isDirect = t.findRoute(ctx, address, []string{relay})
+		var fallbacks []string
+		if t.listFallbackRelays != nil {
+			fallbacks = t.listFallbackRelays(address)
+		}
+		if slices.Contains(fallbacks, relay) {
+			relay, isDirect = t.findRoute(ctx, address, t.listRelays(address), []string{relay})
+		} else if relay != "" {
+			relay, isDirect = t.findRoute(ctx, address, []string{relay}, nil)
 		}
 		if relay == "" && !isDirect {
-			relay, _ = t.findRoute(ctx, address, t.listRelays(address))
+			relay, _ = t.findRoute(ctx, address, t.listRelays(address), fallbacks)
 		}
 		t.SetRelay(address, relay)
 		if relay != "" {
 			t.transport.CloseDirectConnections(address)
 		}
+		reportResult()
 		if wait.Sleep(ctx, routeCheckInterval) != nil || relay == "" {
 			return
 		}
@@ -144,11 +179,13 @@ func (t *Table) followRoute(ctx context.Context, address string) {
 }
 
 // findRoute reports whether address answers directly. If not, it returns the first of candidates
-// through which it answers, or "".
-func (t *Table) findRoute(ctx context.Context, address string, candidates []string) (relay string, isDirect bool) {
+// through which it answers, or else the first such of fallbacks, or "".
+func (t *Table) findRoute(
+	ctx context.Context, address string, candidates, fallbacks []string,
+) (relay string, isDirect bool) {
 	ctx, cancel := context.WithTimeout(ctx, routeCheckTimeout+2*directPingLead)
 	defer cancel()
-	directAnswers, relayAnswers := make(chan string, 1), make(chan string, len(candidates))
+	directAnswers, relayAnswers := make(chan string, 1), make(chan string, len(candidates)+len(fallbacks))
 	startPing := func(relay string, answers chan<- string) {
 		t.transport.StartPing(ctx, relay, address, func() { answers <- relay })
 	}
@@ -166,7 +203,7 @@ func (t *Table) findRoute(ctx context.Context, address string, candidates []stri
 	if awaitDirectAnswer() {
 		return "", true
 	}
-	for _, candidate := range candidates {
+	for _, candidate := range slices.Concat(candidates, fallbacks) {
 		startPing(candidate, relayAnswers)
 	}
 	select {
@@ -178,6 +215,11 @@ func (t *Table) findRoute(ctx context.Context, address string, candidates []stri
 	}
 	if awaitDirectAnswer() {
 		return "", true
+	}
+	for len(relayAnswers) > 0 && slices.Contains(fallbacks, relay) {
+		if next := <-relayAnswers; !slices.Contains(fallbacks, next) {
+			relay = next
+		}
 	}
 	return relay, false
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 // isConnectionOfProcess reports whether the other end of an accepted loopback connection belongs to process pid.
@@ -62,7 +61,7 @@ func startFirewall(t *testing.T, upstreamAddress string, pid int) string {
 	return listener.Addr().String()
 }
 
-func TestKnownBugNodeThatOnlyMetadataNodesReachCountsAsACopy(t *testing.T) {
+func TestNodeThatOnlyMetadataNodesReachIsReadable(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
 	cluster.CreateBucket("photos").PutRandomObject("photo", 2<<20)
@@ -76,8 +75,5 @@ func TestKnownBugNodeThatOnlyMetadataNodesReachCountsAsACopy(t *testing.T) {
 	cluster.Kill("data-2", "data-3")
 	client := cluster.NewS3Client("gateway-1", func(options *s3.Options) { options.RetryMaxAttempts = 1 })
 	_, err := client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: new("photos"), Key: new("photo")})
-	if err != nil {
-		require.Equal(t, 503, harness.GetHTTPStatus(err), err)
-	}
-	knownbug.ExpectFailure(t, err)
+	require.NoError(t, err)
 }

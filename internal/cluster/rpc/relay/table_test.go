@@ -1,0 +1,47 @@
+package relay
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// fakeTransport answers the pings through the relays in routes, where "" is the direct route.
+type fakeTransport struct {
+	t      *testing.T
+	routes atomic.Pointer[[]string]
+}
+
+func (f *fakeTransport) Go(function func(context.Context)) { go function(f.t.Context()) }
+func (f *fakeTransport) CountReceivedBytes(string) uint64  { return 0 }
+func (f *fakeTransport) CloseDirectConnections(string)     {}
+
+func (f *fakeTransport) StartPing(_ context.Context, relay, _ string, onAnswer func()) {
+	if slices.Contains(*f.routes.Load(), relay) {
+		time.AfterFunc(map[string]time.Duration{"preferred": 20 * time.Millisecond}[relay], onAnswer)
+	}
+}
+
+func TestFallbackRelayIsUsedOnlyWhileNoOtherReachesThePeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &fakeTransport{t: t}
+		table := NewTable(transport)
+		table.UseRelays(func(string) []string { return []string{"preferred"} })
+		table.UseFallbackRelays(func(string) []string { return []string{"fallback"} })
+		transport.routes.Store(&[]string{"preferred", "fallback"})
+		table.CheckRoute("peer")
+		table.WaitForRoute(t.Context(), "peer")
+		require.Equal(t, "preferred", table.GetRelay("peer"))
+
+		for _, routes := range [][]string{{"fallback"}, {"preferred", "fallback"}, {"fallback"}, {"", "fallback"}} {
+			transport.routes.Store(&routes)
+			time.Sleep(2 * time.Second)
+			require.Equal(t, routes[0], table.GetRelay("peer"))
+		}
+	})
+}
