@@ -21,6 +21,7 @@ type checkErasedCommand struct {
 	Backups             []string      `xor:"backups" sep:"none" type:"existingdir" placeholder:"DIRECTORY" help:"A directory that holds backups of the index. Repeat it for each."`
 	NoBackups           bool          `xor:"backups" help:"State that no backup is left."`
 	CheckedDestinations bool          `help:"State that you have checked the destination of every mirror."`
+	WipedReplacedDisks  bool          `help:"State that every data disk that was replaced has been wiped or destroyed."`
 	Timeout             time.Duration `default:"10m" help:"How long a data node may take to compare its disk with the index and to erase."`
 }
 
@@ -54,6 +55,7 @@ func (c *checkErasedCommand) runCheck(ctx context.Context) (*deletionproof.Repor
 		Before: c.Before.Time, Bucket: bucket, Prefix: prefix, BackupDirectories: c.Backups, HasNoBackups: c.NoBackups,
 		HasCheckedDestinations: c.CheckedDestinations, FindOldestBackupFile: archive.FindOldestFile,
 		NodeTimeout: c.Timeout, OnProgress: newProgressPrinter(), VersionsGoneAt: c.VersionsGone.Time,
+		HasWipedReplacedDisks: c.WipedReplacedDisks,
 	})
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -56,8 +57,16 @@ func (f *lineageFlags) reportNewLineage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	settings, _, err := client.Query(ctx, indexquery.Query{Settings: true})
+	if err != nil {
+		return err
+	}
+	var completeUntil int64
+	for _, point := range result.Restores.GetChain(settings.Settings.InterruptedRestoreCount) {
+		completeUntil = cmp.Or(completeUntil, point.Time)
+	}
 	fmt.Printf("\nThe index has its state of %s. Garbage collection is off, and the cluster is %s to clients.\n",
-		formatTime(time.UnixMilli(result.Restores.GetLastPoint().Time)), selectText(f.Open, "open", "closed"))
+		formatTime(time.UnixMilli(completeUntil)), selectText(f.Open, "open", "closed"))
 	fmt.Println("Next, make sure that every data node is running, and run `photostore finish-restore`.")
 	return nil
 }

@@ -123,8 +123,8 @@ func (r *recoveryRun) checkErasure(arguments ...string) []string {
 			secret = later
 		}
 	}
-	holders, err := r.cluster.CheckErased(secret.deletedAt,
-		append(arguments, "--checked-destinations", "--backups", r.archiveDirectory, oldObjectBucket)...)
+	holders, err := r.cluster.CheckErased(secret.deletedAt, append(arguments,
+		"--checked-destinations", "--wiped-replaced-disks", "--backups", r.archiveDirectory, oldObjectBucket)...)
 	if err != nil {
 		return []string{err.Error()}
 	}

@@ -40,6 +40,20 @@ type Settings struct {
 	IsClosed          bool        `cbor:"55,keyasint,omitempty"`
 	AdmittedAccessKey string      `cbor:"56,keyasint,omitempty"`
 	RestoreKind       RestoreKind `cbor:"57,keyasint,omitempty"`
+
+	// The remaining fields are stored from Format4. Their times are in milliseconds since the Unix epoch.
+
+	// InterruptedRestoreCount is the number of consecutive earlier restores that the backup of the last one has as
+	// unfinished. The last restore continues them.
+	InterruptedRestoreCount int `cbor:"180,keyasint,omitempty"`
+	// WasOpenBetweenRestores means that clients were admitted during one of those.
+	WasOpenBetweenRestores bool `cbor:"181,keyasint,omitempty"`
+	// RestoreEndedAt is a time by which the last restore was both finished and opened, or zero.
+	RestoreEndedAt int64 `cbor:"182,keyasint,omitempty"`
+	// CollectionResumedAt is when CollectionEnabled last became true, or zero.
+	CollectionResumedAt int64 `cbor:"183,keyasint,omitempty"`
+	// LastReplacedDisk is the name of the last replaced data node that has left the placement map.
+	LastReplacedDisk string `cbor:"184,keyasint,omitempty"`
 }
 
 // RestoreKind says how the current lineage began. The values are stored.
@@ -58,6 +72,11 @@ const (
 // NeedsSalvage reports whether the data disks may hold uploads that a restore took from the index.
 func (s Settings) NeedsSalvage(lineage Lineage) bool {
 	return !s.CollectionEnabled && s.SalvagedLineage != lineage
+}
+
+// IsRestoreInProgress reports whether a restore is unfinished, or the cluster is still closed after it.
+func (s Settings) IsRestoreInProgress(lineage Lineage) bool {
+	return s.IsClosed || s.NeedsSalvage(lineage)
 }
 
 // NewSettings returns the settings of a new cluster.

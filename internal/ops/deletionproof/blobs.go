@@ -103,3 +103,13 @@ func (c *checker) checkDataNode(ctx context.Context, node *ring.Node, generation
 	}
 	return err
 }
+
+// checkReplacedDisks covers the disks that have left the placement map by themselves, with all of their blobs.
+func (c *checker) checkReplacedDisks(ctx context.Context) ([]Holder, error) {
+	result, _, err := c.index.Query(ctx, indexquery.Query{Settings: true})
+	if err != nil || c.HasWipedReplacedDisks || result.Settings.LastReplacedDisk == "" {
+		return nil, err
+	}
+	return []Holder{{KindReplacedDisk, result.Settings.LastReplacedDisk, "its former disk was never erased; " +
+		"wipe or destroy that and every other replaced disk, and then give --wiped-replaced-disks"}}, nil
+}

@@ -36,6 +36,8 @@ type Options struct {
 	FindOldestBackupFile func(directory string) (path string, copiedAt time.Time, err error)
 	// HasCheckedDestinations states that the mirrors' destinations have erased what they were told to delete.
 	HasCheckedDestinations bool
+	// HasWipedReplacedDisks states that the replaced disks that have left the cluster are wiped or destroyed.
+	HasWipedReplacedDisks bool
 	// NodeTimeout is how long a data node may take to compare its disk and to erase.
 	NodeTimeout time.Duration
 	// OnProgress may be called concurrently.
@@ -47,6 +49,8 @@ type HolderKind string
 
 // The kinds of holder.
 const (
+	KindRestore      HolderKind = "restore"
+	KindReplacedDisk HolderKind = "replaced_disk"
 	KindBucket       HolderKind = "bucket"
 	KindGracePeriod  HolderKind = "grace_period"
 	KindDataNode     HolderKind = "data_node"
@@ -79,9 +83,13 @@ type checker struct {
 
 // Run fails only if the index or a backup directory cannot be read.
 func Run(ctx context.Context, index *metaclient.Client, options Options) (*Report, error) {
-	c := &checker{Options: options, index: index, removedBefore: options.Before}
-	if options.VersionsGoneAt.After(options.Before) {
-		c.removedBefore = options.VersionsGoneAt
+	c := &checker{Options: options, index: index}
+	restores, err := c.applyRestores(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if c.removedBefore = c.Before; c.VersionsGoneAt.After(c.Before) {
+		c.removedBefore = c.VersionsGoneAt
 	}
 	stages := []func(context.Context) ([]Holder, error){c.checkVersions, c.checkBlobs, c.checkMetadata, c.checkMirrors}
 	holders := make([][]Holder, len(stages))
@@ -95,6 +103,12 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (*Repor
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	// This follows the check of the data nodes, so that a replaced disk is in one of the two.
+	replacedDisks, err := c.checkReplacedDisks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	holders = append(holders, replacedDisks, restores)
 	all := append([]Holder{}, slices.Concat(holders...)...) // JSON shows an empty array, not null.
 	return &Report{Before: options.Before.UTC(), IsErased: len(all) == 0, Holders: all}, ctx.Err()
 }

@@ -42,6 +42,9 @@ type Options struct {
 
 // audit is the state of one run.
 type audit struct {
+	// sweepEndsAt is the time from which Options.CollectionTimeout counts at the earliest.
+	sweepEndsAt time.Time
+
 	index         Index
 	nodes         *nodeClient
 	options       Options
@@ -67,6 +70,7 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 	}
 	a.report.CollectionEnabled = settings.Settings.CollectionEnabled
 	a.report.NeedsSalvage = settings.Settings.NeedsSalvage(state.Lineage)
+	a.sweepEndsAt = computeSweepEnd(settings.Settings, time.Now())
 	if err := a.walkManifests(ctx, a.checkManifestBatch); err != nil {
 		return nil, fmt.Errorf("check objects: %w", err)
 	}

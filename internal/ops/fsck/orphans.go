@@ -150,6 +150,16 @@ func (a *audit) readRows(ctx context.Context, partitions partitionRange) (map[mo
 	return rows, nil
 }
 
+// computeSweepEnd returns when the data nodes have swept the garbage from the time in which collection was off.
+// They spread that over half a generation.
+func computeSweepEnd(settings *model.Settings, now time.Time) time.Time {
+	resumedAt := time.UnixMilli(min(settings.CollectionResumedAt, now.UnixMilli()))
+	if !settings.CollectionEnabled {
+		return resumedAt
+	}
+	return resumedAt.Add(settings.GCGrace / model.GenerationsPerGrace)
+}
+
 // confirmOrphans records the suspects that are neither committed nor collected within
 // CollectionTimeout, and empties the set.
 func (a *audit) confirmOrphans(ctx context.Context, suspects suspectSet) error {
@@ -161,7 +171,7 @@ func (a *audit) confirmOrphans(ctx context.Context, suspects suspectSet) error {
 	if err != nil {
 		return err
 	}
-	deadline := time.Now().Add(a.options.CollectionTimeout)
+	deadline := time.Now().Add(max(0, time.Until(a.sweepEndsAt)) + a.options.CollectionTimeout)
 	if err := a.dropRecentlyPurged(ctx, placementMap, suspects); err != nil {
 		return err
 	}

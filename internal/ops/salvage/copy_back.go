@@ -60,6 +60,9 @@ type copier struct {
 	buckets        *bucketCache
 	lastRestoredID uint64
 	completeUntil  time.Time
+	chain          indexquery.RestoreChain
+	// wasOpen is model.Settings.WasOpenBetweenRestores.
+	wasOpen bool
 	// hasAdmittedKey means that an operator may have repeated deletes in the closed cluster.
 	hasAdmittedKey bool
 
@@ -81,13 +84,15 @@ func CopyBack(ctx context.Context, index *metaclient.Client, options CopyBackOpt
 	}
 	c := &copier{
 		CopyBackOptions: options, index: index, buckets: newBucketCache(index),
-		lastRestoredID: history.Restores.GetLastPoint().LastID,
-		report:         CopyBackReport{UploadCounts: map[Outcome]int64{}, CreatedBuckets: []string{}},
+		report: CopyBackReport{UploadCounts: map[Outcome]int64{}, CreatedBuckets: []string{}},
 	}
 	settings, _, err := index.Query(ctx, indexquery.Query{Settings: true})
 	if err != nil {
 		return nil, err
 	}
+	c.chain = history.Restores.GetChain(settings.Settings.InterruptedRestoreCount)
+	c.wasOpen = settings.Settings.WasOpenBetweenRestores
+	c.lastRestoredID = c.chain[0].LastID
 	c.hasAdmittedKey = settings.Settings.AdmittedAccessKey != ""
 	if settings.Settings.RestoreKind != model.RestoreUnknown {
 		c.completeUntil = time.UnixMilli(history.Restores.GetLastPoint().Time)
@@ -176,7 +181,7 @@ func (c *copier) copyKey(ctx context.Context, source *model.Bucket, key string) 
 // unfinished. Its parts would outlast a DELETE of the object.
 func (c *copier) abortCompletedUpload(ctx context.Context, bucket *model.Bucket, salvaged *model.Object) error {
 	id, _ := strconv.ParseUint(findHeader(salvaged, uploadHeader), 10, 64) // It is zero without the header.
-	if id == 0 || id > c.lastRestoredID {
+	if id == 0 || id > c.chain[len(c.chain)-1].LastID {
 		return nil
 	}
 	_, err := c.index.Commit(ctx, indexcmd.Command{AbortUpload: &indexcmd.UploadRef{
@@ -226,7 +231,7 @@ func (c *copier) readTarget(
 	if bucket == nil {
 		bucket = &model.Bucket{Name: name.Bucket, Creator: recreatedBucketCreator, Versioning: model.VersioningEnabled}
 		// An adopted index begins without buckets, so a client can delete only one that an earlier run has created.
-		mayBeDeleted := hasClients
+		mayBeDeleted := hasClients || c.wasOpen
 		if c.lastRestoredID == 0 {
 			mayBeDeleted, err = hasReceipt(ctx, c.buckets, formatReceiptKey(recreatedPrefix, name.Bucket, "", ""))
 		}
@@ -237,7 +242,9 @@ func (c *copier) readTarget(
 	target.lastRestoredID, target.isConfirmed = c.lastRestoredID, c.ConfirmedKeys[name]
 	target.completeUntil = c.completeUntil
 	target.isPublicByPolicy = c.IsPublicByPolicy(bucket, name.Key)
-	target.mayBeDeleted = hasClients && bucket.Creator != recreatedBucketCreator && !c.IncludesAbsentKeys
+	checksAbsence := bucket.Creator != recreatedBucketCreator && !c.IncludesAbsentKeys
+	target.mayBeDeleted, target.mayBeDeletedBetweenRestores = hasClients && checksAbsence, c.wasOpen && checksAbsence
+	target.chain = c.chain
 	if err == nil {
 		err = c.readEarlierRuns(ctx, name, uploads, &target)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
 
@@ -63,6 +64,24 @@ type targetKey struct {
 	// mayBeDeleted means that a DELETE since the restore would have left no trace.
 	mayBeDeleted     bool
 	isPublicByPolicy bool
+	// chain overrides lastRestoredID and completeUntil for each upload, if it has several points.
+	chain indexquery.RestoreChain
+	// mayBeDeletedBetweenRestores is mayBeDeleted for the uploads that an interrupted restore has lost.
+	mayBeDeletedBetweenRestores bool
+}
+
+// selectRestorePoint returns k with the bounds of the restore that has lost upload.
+func (k targetKey) selectRestorePoint(upload *model.Object) targetKey {
+	if len(k.chain) < 2 {
+		return k
+	}
+	point := k.chain.FindPoint(getWrittenAt(upload))
+	k.lastRestoredID = point.LastID
+	if !k.completeUntil.IsZero() {
+		k.completeUntil = time.UnixMilli(point.Time)
+	}
+	k.mayBeDeleted = k.mayBeDeleted || (k.mayBeDeletedBetweenRestores && point != k.chain[len(k.chain)-1])
+	return k
 }
 
 // copyStep is the plan for one upload.
@@ -131,6 +150,7 @@ func planCopies(uploads []*model.Object, target targetKey) []copyStep {
 		case index < linkedCount:
 			step.outcome = cmp.Or(findFailure(upload), OutcomeOlder)
 		default:
+			r.targetKey = target.selectRestorePoint(upload)
 			if step.outcome = r.findObstacle(upload); step.outcome == "" {
 				*step = r.linkUpload(upload)
 			}

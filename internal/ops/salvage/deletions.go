@@ -38,7 +38,8 @@ func hasSeenGeneration(points []indexquery.RestorePoint, lineage model.Lineage, 
 // client deletes the object during the search.
 func (s *salvager) mayHaveLostDuplicate(id model.BlobID) bool {
 	point, generation := s.history.GetLastPoint(), id.GetGeneration()
-	return len(s.history.Points) > 0 && generation+1 >= point.Floor && generation <= point.Generation
+	return len(s.history.Points) > 0 && generation <= point.Generation &&
+		generation+1 >= s.history.GetChain(s.interruptedRestoreCount)[0].Floor
 }
 
 // maxRequestAge is how long a request can have waited, for example for a paused gateway, and still be authentic.
@@ -57,7 +58,7 @@ func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName,
 		return false, nil
 	}
 	arrivedAt := time.UnixMicro(found.writtenAt).UnixMilli() - found.last.RequestAge
-	point := s.history.GetLastPoint()
+	point := s.history.GetChain(s.interruptedRestoreCount).FindPoint(time.UnixMicro(found.writtenAt))
 	if s.isPartlyCollected(found, point) {
 		return true, nil
 	}

@@ -104,12 +104,13 @@ var errFormatLacksDataKeys = errors.New(
 
 type salvager struct {
 	Options
-	index         *metaclient.Client
-	buckets       *bucketCache
-	records       *recordTable
-	placementMap  *ring.Map
-	history       *indexquery.RestoreHistory
-	trustedPoints []indexquery.RestorePoint
+	index                   *metaclient.Client
+	buckets                 *bucketCache
+	records                 *recordTable
+	placementMap            *ring.Map
+	history                 *indexquery.RestoreHistory
+	trustedPoints           []indexquery.RestorePoint
+	interruptedRestoreCount int
 	// isRestoredFromBackup is false after a fork or an adoption, when the index may lack uploads of any age.
 	isRestoredFromBackup bool
 	// isFinished means that the run is for disks that have missed the end of the restore.
@@ -214,6 +215,7 @@ func (s *salvager) loadCluster(ctx context.Context) (err error) {
 	}
 	s.isRestoredFromBackup = result.Settings.RestoreKind != model.RestoreUnknown
 	s.isFinished = !result.Settings.NeedsSalvage(state.Lineage)
+	s.interruptedRestoreCount = result.Settings.InterruptedRestoreCount
 	s.gracePeriod = result.Settings.GCGrace
 	s.trustedPoints = selectTrustedPoints(s.history.Points, result.Settings, state.Lineage)
 	s.keys, s.report.Lineage, err = readDataKeys(ctx, s.index)

@@ -67,8 +67,10 @@ func (t *Transaction) updateSettings(command *indexcmd.UpdateSettings) error {
 	if err := t.updateRecoverySettings(command, &settings); err != nil {
 		return err
 	}
+	previous := t.Settings
 	t.Settings = settings
 	t.updateClosure(command)
+	t.recordResumptionTimes(&previous)
 	return nil
 }
 
@@ -85,6 +87,12 @@ func (t *Transaction) changeMap(change *ring.Change) error {
 		IsPartitionEmpty: func(partition model.PartitionID) bool { return t.digests[partition].total.Count == 0 },
 	})
 	if next != t.PlacementMap {
+		for _, id := range change.Forget {
+			node := t.PlacementMap.GetNode(id)
+			if t.Format >= model.Format4 && node != nil && node.State == ring.NodeReplaced && next.GetNode(id) == nil {
+				t.Settings.LastReplacedDisk = node.Name
+			}
+		}
 		t.storeMap(next)
 	}
 	return err

@@ -20,6 +20,9 @@ func (t *Transaction) upgradeFormat(format model.Format) error {
 		t.IsUsageComplete = len(t.BucketsByID) == 0
 		t.disableUnfilteredRules()
 	}
+	if t.Format < model.Format4 && format >= model.Format4 && len(t.RestorePoints) > 0 {
+		t.Settings.RestoreEndedAt = max(t.batch.time, t.LeaderTime) // The earlier formats do not record it.
+	}
 	t.Format = max(t.Format, format)
 	return nil
 }

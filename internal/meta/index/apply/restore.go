@@ -21,7 +21,9 @@ const (
 // StartLineage turns a backup into the first state of a new lineage. now is in milliseconds since the
 // Unix epoch.
 func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
-	kept := t.RestorePoints[max(0, len(t.RestorePoints)+1-maxRestorePointCount):]
+	kind = t.recordInterruptedRestore(kind)
+	keptCount := max(maxRestorePointCount-1, t.Settings.InterruptedRestoreCount)
+	kept := t.RestorePoints[max(0, len(t.RestorePoints)-keptCount):]
 	t.RestorePoints = append(slices.Clone(kept), indexquery.RestorePoint{
 		Lineage: t.Lineage, Floor: t.GetFloor(), Generation: t.Generation, LastID: t.LastID,
 		Time:         max(t.WallTime, t.LeaderTime),
@@ -45,6 +47,38 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 	}
 	t.skipIDsOfEarlierLineages()
 	t.ConfigVersion++
+}
+
+// recordInterruptedRestore notes whether a new restore continues an unfinished one, whose uploads the index may
+// still lack. It returns the kind of both together: the uploads that a rollback has removed may still be mistakes.
+func (t *Transaction) recordInterruptedRestore(kind model.RestoreKind) model.RestoreKind {
+	settings := &t.Settings
+	wasRollback := settings.RestoreKind == model.RestoreRollback
+	if t.Format < model.Format4 || !t.IsRestoreUnfinished() || (wasRollback && kind == model.RestoreUnknown) {
+		settings.InterruptedRestoreCount, settings.WasOpenBetweenRestores = 0, false
+		return kind
+	}
+	settings.InterruptedRestoreCount++
+	if !settings.IsClosed || settings.AdmittedAccessKey != "" {
+		settings.WasOpenBetweenRestores = true
+	}
+	if wasRollback {
+		return model.RestoreRollback
+	}
+	return kind
+}
+
+// recordResumptionTimes follows a change of the settings from previous.
+func (t *Transaction) recordResumptionTimes(previous *model.Settings) {
+	if t.Format < model.Format4 {
+		return
+	}
+	if previous.IsRestoreInProgress(t.Lineage) && !t.Settings.IsRestoreInProgress(t.Lineage) {
+		t.Settings.RestoreEndedAt = max(t.batch.time, t.VersionTime) + 1
+	}
+	if t.Settings.CollectionEnabled && !previous.CollectionEnabled {
+		t.Settings.CollectionResumedAt = t.batch.time
+	}
 }
 
 func (t *Transaction) skipIDsOfEarlierLineages() {

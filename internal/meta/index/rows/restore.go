@@ -1,6 +1,8 @@
 package rows
 
 import (
+	"slices"
+
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
@@ -18,10 +20,13 @@ func (s *State) IsFromBackup(generation model.Generation) bool {
 // HasRestoredChange answers query.
 func (s *State) HasRestoredChange(reader *Reader, query *indexquery.RestoredChangeQuery) bool {
 	history := indexquery.RestoreHistory{Points: s.RestorePoints}
-	period := uint64(history.GetLastPoint().Generation / model.GenerationsPerGrace)
 	hash := uint64(HashChange(query.Bucket, query.Name))
-	return reader.Get(TableRecentChange.EncodeNumbers(period, hash)) != nil ||
-		reader.Get(TableRecentChange.EncodeNumbers(max(period, 1)-1, hash)) != nil
+	chain := history.GetChain(s.Settings.InterruptedRestoreCount)
+	return slices.ContainsFunc(chain, func(point indexquery.RestorePoint) bool {
+		period := uint64(point.Generation / model.GenerationsPerGrace)
+		return reader.Get(TableRecentChange.EncodeNumbers(period, hash)) != nil ||
+			reader.Get(TableRecentChange.EncodeNumbers(max(period, 1)-1, hash)) != nil
+	})
 }
 
 // IsRestoreUnfinished reports whether the index was restored and collection has not resumed.

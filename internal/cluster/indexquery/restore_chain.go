@@ -1,0 +1,27 @@
+package indexquery
+
+import (
+	"slices"
+	"time"
+)
+
+// RestoreChain has the points of the last restore and of the interrupted restores that it continues, oldest first.
+// It is never empty. The zero point stands for an adoption, or for no restore.
+type RestoreChain []RestorePoint
+
+// GetChain takes model.Settings.InterruptedRestoreCount.
+func (h *RestoreHistory) GetChain(interruptedCount int) RestoreChain {
+	if first := len(h.Points) - 1 - interruptedCount; first >= 0 {
+		return h.Points[first:]
+	}
+	return slices.Concat([]RestorePoint{{}}, h.Points)
+}
+
+// FindPoint returns the point of the lineage in which an upload was written. A lineage is the time of its start.
+func (c RestoreChain) FindPoint(writtenAt time.Time) RestorePoint {
+	index := len(c) - 1
+	for index > 0 && writtenAt.UnixMilli() < int64(c[index].Lineage) {
+		index--
+	}
+	return c[index]
+}

@@ -1,0 +1,92 @@
+package salvage
+
+import (
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var stateLinePattern = regexp.MustCompile(`has its state of \S+`)
+
+func TestRestoreOfAnUnfinishedRestoreCopiesItsUploadsBack(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	c.putText(c.photos, "edited", "outdated", "")
+	backup := c.takeBackup()
+	c.putText(c.photos, "edited", "expected", "")
+	c.putText(c.photos, "new", "expected", "")
+	c.WaitForGracePeriods(1)
+	c.wipeMembers()
+	expectedLine := stateLinePattern.FindString(c.Run("restore", backup))
+	require.NotEmpty(t, expectedLine)
+	for _, runsSalvage := range []bool{false, true} {
+		if runsSalvage {
+			c.WaitUntilSettled()
+			c.runSalvage(0)
+		}
+		backup = c.takeBackup()
+		c.wipeMembers()
+		require.Contains(t, c.Run("restore", backup), expectedLine)
+	}
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForReadiness("gateway-1")
+	c.photos.RequireObject("edited", []byte("expected"))
+	c.photos.RequireObject("new", []byte("expected"))
+}
+
+func TestRestoreOfAnOpenedRestoreKeepsItsClientsChanges(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	c.putText(c.photos, "edited", "outdated", "")
+	backup := c.takeBackup()
+	for _, key := range []string{"edited", "deleted", "changed", "changed-twice"} {
+		c.putText(c.photos, key, "first", "")
+	}
+	c.restoreBackup(backup)
+	require.NoError(t, c.photos.DeleteObject(t.Context(), "deleted"))
+	c.putText(c.photos, "changed", "second", "")
+	c.putText(c.photos, "changed-twice", "second", "")
+	backup = c.takeBackup()
+	c.putText(c.photos, "changed-twice", "third", "")
+	c.putText(c.photos, "new", "third", "")
+
+	c.runDrill(backup)
+	c.photos.RequireObjects(map[string][]byte{
+		"edited": []byte("first"), "changed": []byte("second"), "changed-twice": []byte("third"),
+		"new": []byte("third"),
+	})
+	require.NotContains(t, listVersionKeys(t, c.photos), "deleted")
+}
+
+func TestRestoreOfAnUnfinishedRollbackCopiesNothingBack(t *testing.T) {
+	c, archive := startUnreplicatedCluster(t, 1), t.TempDir()
+	c.putText(c.photos, "photo", "expected", "")
+	follower := c.StartBackupFollower(archive)
+	c.WaitUntilArchived(archive)
+	require.NoError(t, follower.Process.Kill())
+	until := time.Now().Format(time.RFC3339Nano)
+	c.putText(c.photos, "photo", "mistake", "")
+	c.wipeMembers()
+	c.Run("restore", "--until", until, archive)
+
+	c.runDrill(c.takeBackup())
+	c.photos.RequireObject("photo", []byte("expected"))
+}
+
+func TestErasureCheckCountsFromTheEndOfARestore(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	versioned := c.CreateVersionedBucket("versioned")
+	c.putText(versioned, "photo", "secret", "")
+	backup := c.takeBackup()
+	c.putText(versioned, "photo", "redacted", "")
+	before := time.Now().Add(time.Millisecond)
+	c.wipeMembers()
+	c.Run("restore", backup)
+	c.Run("finish-restore")
+	require.Contains(t, c.ListErasureHolders(before), "restore:")
+	c.Run("open")
+	holders := c.ListErasureHolders(before, "--versions-gone=0s")
+	require.Contains(t, holders, "bucket:versioned")
+	require.NotContains(t, holders, "restore:")
+}
