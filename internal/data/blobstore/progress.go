@@ -31,7 +31,24 @@ func (p *progressSlot) supersedes(identityRecord []byte) bool {
 // SaveProgress is SaveIdentity for a frequent change that a damaged file may undo, back to the last
 // SaveIdentity. It cannot change the Identity. It overwrites one page, which takes one seek and one flush,
 // where replacing the identity file takes three of each.
+//
+// The file's first pages may take the space of the reserve file, because every delete needs a stored witness.
 func (s *Store) SaveProgress(record IdentityRecord) error {
+	if err := s.writeNextSlot(record); model.CodeOf(err) != model.CodeDiskFull {
+		return err
+	}
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	return s.runWithReserve(func() (err error) {
+		// This allocates every slot before another program takes the space.
+		for slot := 0; slot < progressSlotCount && err == nil; slot++ {
+			err = s.writeNextSlot(record)
+		}
+		return err
+	})
+}
+
+func (s *Store) writeNextSlot(record IdentityRecord) error {
 	s.identityMutex.Lock()
 	defer s.identityMutex.Unlock()
 	if err := s.getFailure(); err != nil {
