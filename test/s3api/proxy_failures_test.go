@@ -20,7 +20,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 // startProxyForHandlers runs a shipped configuration in front of two handlers. A nil handler is a stopped
@@ -186,8 +185,8 @@ func TestHAProxyPassesAllMetadataFields(t *testing.T) {
 	require.Equal(t, http.StatusOK, setup.sendInOneWrite("GET /photos/key HTTP/1.1\r\nHost: proxy\r\n\r\n").status)
 }
 
-// After such a failed write, AWS CLI 2.36 fails its retries too, and omits the file without an error.
-func TestKnownBugHAProxyReadsTheRestOfAnUploadWhoseGatewayDied(t *testing.T) {
+// After a failed write of the body, AWS CLI 2.36 fails its retries too, and omits the file without an error.
+func TestHAProxyReadsTheRestOfAnUploadWhoseGatewayDied(t *testing.T) {
 	crashDuringUpload := func(_ http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut {
 			panic(http.ErrAbortHandler)
@@ -200,7 +199,11 @@ func TestKnownBugHAProxyReadsTheRestOfAnUploadWhoseGatewayDied(t *testing.T) {
 	const size = 64 << 20
 	_, err = fmt.Fprintf(connection, "PUT /photos/key HTTP/1.1\r\nHost: proxy\r\nContent-Length: %d\r\n\r\n%s",
 		size, make([]byte, size))
-	knownbug.ExpectFailure(t, err)
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusBadGateway, response.StatusCode)
 }
 
 func TestNginxAcceptsASmallUploadInChunksOfOneByte(t *testing.T) {
