@@ -1,7 +1,8 @@
 # Limits of the signature protocols
 
 **Found by** the developers of the signature tests. These are open, because each change below refuses honest requests or admits forged ones.
-They were judged on paper and not built.
+They were not built. For each of the test's four Version 2 cases, boto3 was shown to give the honest and the forged request the same signature,
+so no check at the gateway can accept only the first.
 
 | Limit | Possible change | Why not |
 |---|---|---|

@@ -23,6 +23,7 @@ Only a delay that equals that lead passes now. Checking every request would let 
 different clocks can get 503 until the slower clock has caught up with the faster one's write.
 
 **What remains.** A presigned URL is meant to be used late, so a held one and a fresh one are the same bytes at the same time, and no store can tell them apart.
+A build that compared the dates of presigned URLs too refused the held PUT. But it also gave 503 to every attempt with an unused boto3 URL whose key was deleted after the signing, so it was dropped.
 Neither can it order the requests of two clocks, or dates less than 2 s apart. A new leader has no dates. Storing them would need a row for each
 write and client, which was not built. A proxy that forwards the close, as the shipped ones do, or `If-Match` covers all of these.
 
