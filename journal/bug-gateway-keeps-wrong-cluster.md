@@ -7,15 +7,17 @@ while the three were down. After they had returned, it still gave 404 for their 
 
 **Cause.** The [probe of the entries](bug-stale-meta-entry.md) ran once, and took silence for agreement.
 
-**Fix.** A client that knows no cluster yet uses a group only if most entries belong to it, or the list has all of its members. A sole member
-does not count as that beside silent entries. Otherwise it refuses, and names those entries. A gateway also repeats the probes until most entries
-belong to its group, and rejects that group if one answers for another.
+**Fix.** A gateway repeats the probes until most entries belong to its group. If one answers for another group before that, the gateway
+rejects every answer of the group that it had chosen, with an error that names the entry.
 
-**Cost.** Once half of the entries of `--meta` have been replaced, the list must be updated before a gateway, a new data node or a command starts.
-Running processes, and data nodes whose disk has joined, are not affected.
+**Cost.** Up to four probes a second for each silent entry, while at least half of the entries are silent and no members.
 
-**Alternatives and wrong guesses.** The repeated probes came first, but the wrong cluster was used until a silent entry answered. Always requiring a
-majority of the entries broke `member add` and `member list` with a list that also had the future or the former members. A list with every
-member of another cluster means that cluster, as far as a client can know.
+**Alternatives and wrong guesses.** Refusing a group to which a minority of the entries belongs would close the remaining window. But
+that state is the same as a list whose other members were replaced, with which gateways, data nodes and commands must start. Only a
+cluster ID in the configuration could tell them apart.
 
-**Test.** `TestStaleSeedSelectsNoGroupWhileTheOthersAreDown`, `TestGroupIsRefusedOnceSilentSeedsAnswerForAnother`.
+**A failed attempt.** That refusal was built in 8881f11, with an exception for a list of all members, and the window closed. But once two of three members had been
+replaced, no gateway or command started with the former list, although the manual promises that one current member suffices. That outage takes only plain use,
+and the old bug takes a wrong entry and a shared secret, so the change was undone. Released clusters keep no addresses of former members that could excuse a silent entry.
+
+**Test.** `TestGroupIsRefusedOnceSilentSeedsAnswerForAnother`, and `TestKnownBugStaleSeedSelectsItsGroupWhileTheOthersAreDown`.

@@ -68,8 +68,6 @@ type Client struct {
 
 	// lastReadError is the failure of the last read that a member ended, or nil if that succeeded.
 	lastReadError atomic.Pointer[error]
-	// seedError is the last error of checkFirstState.
-	seedError atomic.Pointer[error]
 	// isWitnessOptional is set by AllowCommitsWithoutWitness.
 	isWitnessOptional atomic.Bool
 	// lastCommitError is that of the last attempt to commit a batch, or nil if it succeeded.

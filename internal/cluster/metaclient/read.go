@@ -3,7 +3,6 @@ package metaclient
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -144,10 +143,6 @@ func (c *Client) startMemberRead(
 			if err == nil && known.Cluster == 0 {
 				go func() { finishRead(response, latency, c.checkFirstState(&response.State)) }()
 				return
-			}
-			// The failure of a silent entry must not hide why the answer of another was refused.
-			if seedErr := c.seedError.Load(); seedErr != nil && known.Cluster == 0 {
-				err = errors.Join(*seedErr, err)
 			}
 			finishRead(response, latency, err)
 		})

@@ -17,22 +17,10 @@ import (
 // seedProbeTimeout bounds the wait for an entry of Config.Addresses that is not a member of the group that answered.
 const seedProbeTimeout = time.Second
 
-// checkFirstState returns an error if a Config.Addresses entry is of another group than state, or if half may be.
-// Clusters can share a secret, so nothing else says which one was meant. A probe needs no leader.
+// checkFirstState returns an error if an entry of Config.Addresses belongs to another group than state. Clusters
+// can share a secret, so nothing else says which one was meant. A probe needs no leader.
 func (c *Client) checkFirstState(state *indexquery.State) error {
-	silent, empty, err := c.probeSeeds(context.Background(), state)
-	undecided := slices.Concat(silent, empty)
-	ownCount := max(1, len(c.router.seeds)-len(undecided)) // One entry has sent state.
-	// A list of all members may also have former and future ones. A sole member may be one stale entry.
-	namesGroup := ownCount >= len(state.Members) && (ownCount > 1 || len(silent) == 0)
-	if err == nil && 2*ownCount <= len(c.router.seeds) && !namesGroup {
-		err = model.Errorf(model.CodeUnavailable,
-			"--meta may name two metadata groups: %v are silent or empty, and no members of that of %v; "+
-				"start them, or remove the wrong entries", undecided, state.Members)
-	}
-	if err != nil {
-		c.seedError.Store(&err)
-	}
+	_, err := c.probeSeeds(context.Background(), state)
 	// A concurrent read may have set the cluster meanwhile.
 	known := indexquery.State{Cluster: c.GetState().Cluster}
 	return cmp.Or(err, checkSuccession(&known, state))
@@ -62,40 +50,37 @@ func (c *Client) watchSeeds(ctx context.Context) {
 		if state.Cluster == 0 {
 			continue
 		}
-		silent, empty, err := c.probeSeeds(ctx, state)
+		undecidedCount, err := c.probeSeeds(ctx, state)
 		if err != nil {
 			c.groupConflict.Store(&groupConflict{state.Cluster, state.Lineage, err})
 		}
-		if err != nil || 2*(len(silent)+len(empty)) < len(c.router.seeds) {
+		if err != nil || 2*undecidedCount < len(c.router.seeds) {
 			return
 		}
 	}
 }
 
-// probeSeeds returns the entries of Config.Addresses that are silent or empty, and no members of the
+// probeSeeds returns the number of entries of Config.Addresses that are silent or empty, and no members of the
 // group of state. It fails if one belongs to another group.
-func (c *Client) probeSeeds(ctx context.Context, state *indexquery.State) (silent, empty []string, conflicts error) {
+func (c *Client) probeSeeds(ctx context.Context, state *indexquery.State) (undecidedCount int, _ error) {
 	seeds := slices.DeleteFunc(slices.Clone(c.router.seeds),
 		func(seed string) bool { return slices.Contains(state.Members, seed) })
-	groups, hasAnswered := c.requestGroups(ctx, seeds)
-	for index, group := range groups {
-		switch {
-		case !hasAnswered[index]:
-			silent = append(silent, seeds[index])
-		case group == 0:
-			empty = append(empty, seeds[index])
-		case group != state.Witness.Group:
+	var conflicts error
+	for index, group := range c.requestGroups(ctx, seeds) {
+		if group == 0 {
+			undecidedCount++
+		} else if group != state.Witness.Group {
 			conflicts = errors.Join(conflicts, newTwoGroupsError(seeds[index], state.Members))
 		}
 	}
-	return silent, empty, conflicts
+	return undecidedCount, conflicts
 }
 
 // CheckAddresses returns an error if the entries of Config.Addresses belong to two groups. It needs no leader, and
 // is for a caller that uses them without a read.
 func (c *Client) CheckAddresses(ctx context.Context) error {
 	seeds := c.router.seeds
-	groups, _ := c.requestGroups(ctx, seeds)
+	groups := c.requestGroups(ctx, seeds)
 	firstIndex := slices.IndexFunc(groups, func(group uint64) bool { return group != 0 })
 	for index, group := range groups {
 		if group != 0 && group != groups[firstIndex] {
@@ -106,20 +91,20 @@ func (c *Client) CheckAddresses(ctx context.Context) error {
 }
 
 // requestGroups returns the group of the node at each of addresses, or zero if it is silent or empty.
-func (c *Client) requestGroups(ctx context.Context, addresses []string) (groups []uint64, hasAnswered []bool) {
+func (c *Client) requestGroups(ctx context.Context, addresses []string) []uint64 {
 	ctx, cancel := context.WithTimeout(ctx, seedProbeTimeout)
 	defer cancel()
 	var probes sync.WaitGroup
-	groups, hasAnswered = make([]uint64, len(addresses)), make([]bool, len(addresses))
+	groups := make([]uint64, len(addresses))
 	for index, address := range addresses {
 		probes.Go(func() {
 			if report, err := wire.MethodRaftProbe.Call(ctx, c.transport, address, &wire.MemberReport{}); err == nil {
-				groups[index], hasAnswered[index] = report.Group, true
+				groups[index] = report.Group
 			}
 		})
 	}
 	probes.Wait()
-	return groups, hasAnswered
+	return groups
 }
 
 func newTwoGroupsError(seed string, members []string) error {

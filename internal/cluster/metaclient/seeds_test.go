@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/rpc/rpctest"
 	"photostore/internal/cluster/wire"
+	"photostore/test/knownbug"
 )
 
 func TestSeedsOfTwoGroupsAreRefused(t *testing.T) {
@@ -46,8 +48,7 @@ func TestSeedsOfTwoGroupsAreRefused(t *testing.T) {
 }
 
 // startClientWithStaleSeed returns a client with one entry of group 2, and two of group 1 that wait for isStarted.
-// Until then, those are empty or else silent.
-func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool, isEmpty bool) *Client {
+func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool) *Client {
 	credentials := rpctest.NewCredentials(t)
 	var addresses []string
 	for _, group := range []uint64{1, 1, 2} {
@@ -67,9 +68,6 @@ func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool, isEmpty bool
 				return &wire.ReadResponse{State: state, Results: results}, checkStarted()
 			})
 			wire.MethodRaftProbe.Handle(server, func(context.Context, *wire.MemberReport) (*wire.MemberReport, error) {
-				if isEmpty && checkStarted() != nil {
-					return &wire.MemberReport{}, nil
-				}
 				return &wire.MemberReport{Group: group}, checkStarted()
 			})
 		})
@@ -83,7 +81,7 @@ func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool, isEmpty bool
 func TestGroupIsRefusedOnceSilentSeedsAnswerForAnother(t *testing.T) {
 	t.Parallel()
 	var isStarted atomic.Bool
-	client := startClientWithStaleSeed(t, &isStarted, true)
+	client := startClientWithStaleSeed(t, &isStarted)
 	_, state, err := client.QueryAll(t.Context(), nil)
 	require.NoError(t, err)
 	isStarted.Store(true)
@@ -96,8 +94,12 @@ func TestGroupIsRefusedOnceSilentSeedsAnswerForAnother(t *testing.T) {
 	require.Error(t, err)
 }
 
-func TestStaleSeedSelectsNoGroupWhileTheOthersAreDown(t *testing.T) {
+// The client cannot tell this from a list in which two of three members have been replaced.
+func TestKnownBugStaleSeedSelectsItsGroupWhileTheOthersAreDown(t *testing.T) {
 	t.Parallel()
-	_, _, err := startClientWithStaleSeed(t, new(atomic.Bool), false).QueryAll(t.Context(), nil)
-	require.ErrorContains(t, err, "--meta may name two metadata groups")
+	var violation error
+	if _, _, err := startClientWithStaleSeed(t, new(atomic.Bool)).QueryAll(t.Context(), nil); err == nil {
+		violation = errors.New("the group of the stale entry has answered")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
