@@ -18,5 +18,8 @@ no writes and still serve deletes (I9). It would also keep deleted keys beyond t
 **Not tried.** A second log of bounded size, written with the witnesses, would narrow the loss. An archive already bounds it to about a second, and the cluster stays closed until the operator
 has repeated the changes.
 
+A restore could return every deleted object only if the disks kept its bytes for the archive's retention of 24 hours, or for as long as a single backup exists.
+The store promises that they are erased within 25 minutes, and both cannot hold.
+
 **Tests.** `TestKnownBugRestoreRevivesAnObjectThatWasDeletedAfterTheBackup`, `TestKnownBugRestoreLosesAnUndo` and
 `TestKnownBugRestoreCannotReturnCollectedBytes` in test/salvage are expected to fail.

@@ -15,8 +15,9 @@ A version that is copied back has the time of the copy, and the undo compared on
 
 The undo takes the time of the upload from the receipt that the copy back leaves for each version. An upload of format 1 has no time, so its key is `unknown`.
 
-The disks record when bytes were written, and not the commit, so an upload that was in progress at the undo's time can stay.
-A delete that the operator repeats has a new time, so the manual now puts the undo first.
+**Open:** the disks record when bytes were sent, and not the commit, so an upload that was in progress at the undo's time can stay
+(`TestKnownBugUndoAfterARestoreKeepsAnUploadThatWasInProgress`). The disks are the same whether the commit preceded that time or not. Calling every upload of the
+preceding minute `unknown` would leave the mistakes on those keys in place, which the test below forbids.
 
 **Cost:** one lookup for each page of keys, and after a restore one for each version that is newer than the undo's time.
 

@@ -73,7 +73,7 @@ func formatUndoCounts(report *undo.Report) string {
 		"and %d skipped because clients changed them meanwhile", report.KeyCount,
 		counts[undo.ActionUndelete], counts[undo.ActionRevert], counts[undo.ActionHide], counts[undo.ActionSkip])
 	if count := counts[undo.ActionUnknown]; count > 0 {
-		text += fmt.Sprintf("; %d unchanged, because a version that they may have had then was removed", count)
+		text += fmt.Sprintf("; %d unchanged, because the index no longer shows their state of that time", count)
 	}
 	if report.PrivateCount > 0 {
 		text += fmt.Sprintf("; %d made private, because the bucket refuses public ACLs", report.PrivateCount)

@@ -2,32 +2,82 @@ package deletions
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"photostore/test/knownbug"
+	"photostore/internal/cluster/model"
+	"photostore/internal/ops/undo"
 )
 
-func TestKnownBugUndoKeepsALaterChangeOfTags(t *testing.T) {
+func TestUndoRevertsChangesOfTagsAndACL(t *testing.T) {
 	c := startSmallCluster(t)
-	photos := c.CreateVersionedBucket("photos")
-	photos.PutRandomObject("photo", 10)
-	target := markTime()
-	_, err := photos.Client.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{
-		Bucket: &photos.Name, Key: new("photo"),
-		Tagging: &types.Tagging{TagSet: []types.Tag{{Key: new("state"), Value: new("expired")}}},
-	})
-	require.NoError(t, err)
-	runUndo(t, c, target, "photos")
-	output, err := photos.Client.GetObjectTagging(t.Context(),
-		&s3.GetObjectTaggingInput{Bucket: &photos.Name, Key: new("photo")})
-	require.NoError(t, err)
-	var violation error
-	if count := len(output.TagSet); count > 0 {
-		violation = fmt.Errorf("the object has %d tags after the undo, and had none at its target time", count)
+	photos, key := c.CreateVersionedBucket("photos"), "photo"
+	content := photos.PutRandomObject(key, 10)
+	setAttributes := func(value string, acl types.ObjectCannedACL) time.Time {
+		_, err := photos.Client.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{
+			Bucket: &photos.Name, Key: &key,
+			Tagging: &types.Tagging{TagSet: []types.Tag{{Key: new("state"), Value: &value}}},
+		})
+		require.NoError(t, err)
+		_, err = photos.Client.PutObjectAcl(t.Context(),
+			&s3.PutObjectAclInput{Bucket: &photos.Name, Key: &key, ACL: acl})
+		require.NoError(t, err)
+		return markTime()
 	}
-	knownbug.ExpectFailure(t, violation)
+	requireAttributes := func(isPublic bool, expectedValues ...string) {
+		t.Helper()
+		tags, err := photos.Client.GetObjectTagging(t.Context(),
+			&s3.GetObjectTaggingInput{Bucket: &photos.Name, Key: &key})
+		require.NoError(t, err)
+		var values []string
+		for _, tag := range tags.TagSet {
+			values = append(values, *tag.Value)
+		}
+		require.Equal(t, expectedValues, values)
+		acl, err := photos.Client.GetObjectAcl(t.Context(), &s3.GetObjectAclInput{Bucket: &photos.Name, Key: &key})
+		require.NoError(t, err)
+		require.Equal(t, isPublic, len(acl.Grants) > 1)
+		photos.RequireObject(key, content)
+	}
+	isBucketHolder := func() bool {
+		before := markTime()
+		holders := c.ListErasureHolders(before, "--versions-gone", before.Format(time.RFC3339Nano))
+		return slices.Contains(holders, "bucket:photos")
+	}
+	untaggedAt := markTime()
+	publishedAt := setAttributes("published", types.ObjectCannedACLPublicRead)
+	require.False(t, isBucketHolder())
+	expiredAt := setAttributes("expired", types.ObjectCannedACLPrivate)
+	require.True(t, isBucketHolder(), "the index keeps the replaced tag")
+
+	runUndo(t, c, untaggedAt, "photos", "--deletes-only")
+	requireAttributes(false, "expired")
+	for _, expectedCount := range []int64{1, 0} {
+		require.Equal(t, expectedCount, runUndo(t, c, untaggedAt, "photos")[undo.ActionRevert])
+		requireAttributes(false)
+	}
+	require.NoError(t, photos.DeleteObject(t.Context(), key))
+	runUndo(t, c, publishedAt, "photos")
+	requireAttributes(true, "published")
+	runUndo(t, c, expiredAt, "photos")
+	requireAttributes(false, "expired")
+
+	var changeTimes []time.Time
+	for index := range model.MaxFormerAttributesCount + 2 {
+		changeTimes = append(changeTimes, setAttributes(fmt.Sprint(index), types.ObjectCannedACLPrivate))
+	}
+	unknownCount := 0
+	for index, changedAt := range changeTimes {
+		if runUndo(t, c, changedAt, "photos")[undo.ActionUnknown] > 0 {
+			unknownCount++
+		} else {
+			requireAttributes(false, fmt.Sprint(index))
+		}
+	}
+	require.Contains(t, []int{1, 2}, unknownCount, "two states were dropped, of which one may be the first")
 }

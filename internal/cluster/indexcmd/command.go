@@ -227,6 +227,8 @@ type UpdateObject struct {
 	SetTags  bool            `cbor:"3,keyasint,omitempty"`
 	Tags     []model.Pair    `cbor:"4,keyasint,omitempty"`
 	IsPublic *bool           `cbor:"5,keyasint,omitempty"`
+	// SkipsHistory leaves model.Object.History as it is, because the command restores a value of the upload.
+	SkipsHistory bool `cbor:"160,keyasint,omitempty"`
 }
 
 // RewriteObject replaces the current null version by one with the same blobs and other attributes.

@@ -28,6 +28,8 @@ func (m *Maintenance) getEffect() Effect {
 	switch {
 	case m.ExpireVersion != nil:
 		return Effect{Key: m.ExpireVersion.Target.Key}
+	case m.ExpireAttributes != nil:
+		return Effect{Key: m.ExpireAttributes.Target.Key}
 	case m.AdvanceClock != nil, m.PurgeBlobs, m.DropSession != 0, m.ExpireUpload != nil, m.CountUsage:
 		return Effect{}
 	}

@@ -24,6 +24,8 @@ type Maintenance struct {
 	SetIDSecret *[16]byte `cbor:"7,keyasint,omitempty"`
 	// LatestWallTime accompanies AdvanceClock, and needs model.Format4. The clocks of a majority have not passed it.
 	LatestWallTime int64 `cbor:"110,keyasint,omitempty"`
+	// ExpireAttributes needs model.Format4.
+	ExpireAttributes *ExpireAttributes `cbor:"160,keyasint,omitempty"`
 	// HasSingleClock accompanies AdvanceClock in a group of one voter, and needs model.Format4.
 	HasSingleClock bool `cbor:"150,keyasint,omitempty"`
 	// MayHaveForked may accompany AdvanceClock, and needs model.Format4. It is true if the term began after a restart
@@ -48,4 +50,12 @@ type ExpireVersion struct {
 	Version model.VersionID
 	// KnownIndex is the view in which the rule was evaluated. It replaces Batch.KnownIndex.
 	KnownIndex model.LogIndex
+}
+
+// ExpireAttributes removes the model.FormerAttributes of a version that were replaced at ReplacedUntil or earlier.
+type ExpireAttributes struct {
+	_             struct{} `cbor:",toarray"`
+	Target        ObjectKey
+	Version       model.VersionID
+	ReplacedUntil int64
 }

@@ -124,6 +124,8 @@ type ListedObject struct {
 	PartCount      int
 	// Origin is sent in ObjectPage.Origins, because a release before 0.4.0 refuses a longer array.
 	Origin model.VersionOrigin `cbor:"-"`
+	// TagsReplacedAt is model.AttributeHistory.GetTagsReplacedAt. It is sent in ObjectPage.TagReplacementTimes.
+	TagsReplacedAt int64 `cbor:"-"`
 }
 
 // ObjectPage answers a ListObjectsQuery. If IsTruncated is set, NextKey and NextVersion are the
@@ -138,6 +140,8 @@ type ObjectPage struct {
 	OvertakenUploads []indexcmd.UploadRef `cbor:"6,keyasint,omitempty"`
 	// Origins is empty, or has ListedObject.Origin for each of Objects.
 	Origins []model.VersionOrigin `cbor:"10,keyasint,omitempty"`
+	// TagReplacementTimes has ListedObject.TagsReplacedAt for each of Origins.
+	TagReplacementTimes []int64 `cbor:"160,keyasint,omitempty"`
 }
 
 // ListUploadsQuery lists the multipart uploads in progress by key, oldest first.

@@ -56,6 +56,8 @@ type Object struct {
 	Seals Seals
 	// Origin is assigned at commit from Format4, in a bucket that has or had versioning. Otherwise it is zero.
 	Origin VersionOrigin
+	// History is nil unless the tags or the ACL have changed in Format4.
+	History *AttributeHistory
 }
 
 // VersionOrigin records how a version became the newest, which the remaining versions of its key do not show

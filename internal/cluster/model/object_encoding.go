@@ -31,6 +31,7 @@ const (
 	flagOrigin
 	flagPromoted
 	flagSharedDate
+	flagHistory
 	flagLimit
 )
 
@@ -74,6 +75,9 @@ func (o *Object) AppendManifest(data []byte) []byte {
 	if flags&flagOrigin != 0 {
 		data = binary.AppendUvarint(data, uint64(o.Origin.Predecessor))
 		data = binary.AppendUvarint(data, uint64(o.Origin.UndoTarget))
+	}
+	if flags&flagHistory != 0 {
+		data = o.History.appendEncoding(data)
 	}
 	if flags&flagPromoted != 0 {
 		data = binary.AppendUvarint(data, uint64(o.PromotedAt))
@@ -152,10 +156,11 @@ func (o *Object) computeFlags() (flags uint64) {
 	setFlag(flagOrigin, o.Origin.IsKnown)
 	setFlag(flagSharedDate, o.SharesDate)
 	setFlag(flagPromoted, o.PromotedAt != 0)
+	setFlag(flagHistory, o.History != nil)
 	return flags
 }
 
-// DecodeSummary decodes the leading fields of a manifest, from Version to PartCount, and Origin. Its cost
+// DecodeSummary decodes the leading fields of a manifest, from Version to PartCount, Origin and History. Its cost
 // does not depend on the number of blobs or headers.
 func (o *Object) DecodeSummary(key string, data []byte) error {
 	reader := fieldReader{data: data}
@@ -186,6 +191,9 @@ func (o *Object) readSummary(key string, reader *fieldReader) (format byte, flag
 		o.Origin = VersionOrigin{
 			IsKnown: true, Predecessor: VersionID(reader.readUvarint()), UndoTarget: int64(reader.readUvarint()),
 		}
+	}
+	if flags&flagHistory != 0 {
+		o.History = reader.readAttributeHistory()
 	}
 	return format, flags
 }

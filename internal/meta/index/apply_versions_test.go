@@ -98,6 +98,7 @@ func TestReplaceBlobsChangesOnlyTheBlobsOfAnUnchangedVersion(t *testing.T) {
 	f.requireCommit(replacement)
 	expected := *read
 	expected.Blobs, expected.Attributes.IsPublic = replacement.ReplaceBlobs.Blobs, true
+	expected.History = &model.AttributeHistory{ChangedAt: read.ModifiedAt}
 	require.Equal(t, &expected, f.resolveObject("photos", "photo", model.LatestVersion))
 
 	f.requireRejection(model.CodePreconditionFailed, f.buildReplacement(bucket, read))

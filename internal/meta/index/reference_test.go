@@ -57,7 +57,7 @@ func (r *reference) removeVersion(key string, version model.VersionID) (result i
 
 func (r *reference) addVersion(object model.Object, now int64) indexcmd.CommandResult {
 	object.Version, object.ModifiedAt, object.PromotedAt = model.VersionID(r.assignID()), now, 0
-	object.IsNullVersion = r.versioning != model.VersioningEnabled
+	object.IsNullVersion, object.History = r.versioning != model.VersioningEnabled, nil
 	object.Origin = model.VersionOrigin{IsKnown: r.versioning != model.VersioningOff}
 	latest := r.findVersion(object.Key, model.LatestVersion)
 	if object.Origin.IsKnown && latest != nil && !latest.IsDeleteMarker {
@@ -120,7 +120,7 @@ func (r *reference) applyCommand(command indexcmd.Command, now int64) (result in
 		}
 		return result
 	case command.UpdateObject != nil:
-		return r.updateObject(command.UpdateObject)
+		return r.updateObject(command.UpdateObject, now)
 	case command.RewriteObject != nil:
 		return r.rewriteObject(command.RewriteObject, now)
 	case command.UpdateBucket != nil:
@@ -155,7 +155,7 @@ func (r *reference) applyCommand(command indexcmd.Command, now int64) (result in
 	return result
 }
 
-func (r *reference) updateObject(update *indexcmd.UpdateObject) indexcmd.CommandResult {
+func (r *reference) updateObject(update *indexcmd.UpdateObject, now int64) indexcmd.CommandResult {
 	object := r.findVersion(update.Target.Key, update.Version)
 	switch {
 	case update.Version == model.LatestVersion && (object == nil || object.IsDeleteMarker):
@@ -164,6 +164,9 @@ func (r *reference) updateObject(update *indexcmd.UpdateObject) indexcmd.Command
 		return buildFailure(model.CodeNoSuchVersion)
 	case object.IsDeleteMarker:
 		return buildFailure(model.CodeMethodNotAllowed)
+	}
+	if !slices.Equal(object.Attributes.Tags, update.Tags) {
+		object.RecordAttributeChange(now, update.Tags, r.versioning == model.VersioningEnabled)
 	}
 	object.Attributes.Tags = update.Tags
 	return indexcmd.CommandResult{

@@ -41,8 +41,8 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 		if err != nil {
 			return nil, fmt.Errorf("list the versions of %s: %w", bucket.Name, err)
 		}
-		reason := "it keeps %d old versions and delete markers from before that time, such as %q; " +
-			"remove them by version ID, or let a lifecycle rule expire them"
+		reason := "it keeps %d old versions, delete markers and versions with former tags from before that time, " +
+			"such as %q; remove them by version ID, or let a lifecycle rule expire them"
 		if holdsCopies {
 			reason = "it keeps %d versions from a restore, such as %q, which may be copies of deleted objects"
 		}
@@ -90,12 +90,14 @@ func (c *checker) checkDeletedBuckets(ctx context.Context) ([]Holder, error) {
 // countHeldVersions counts the versions that were deleted or overwritten before a time, in milliseconds
 // since the Unix epoch. A delete marker counts from its own time, because it keeps the key.
 // So does an object whose successor may have been removed, because the time at which it was hidden is then unknown.
+// A version also counts if it keeps tags that were replaced before that time.
 func countHeldVersions(history indexread.KeyHistory, before int64, isEveryVersionHeld bool) (count int) {
 	for index, version := range history {
 		isHidden := index > 0 && history[index-1].ModifiedAt < before
 		countsFromOwnTime := version.IsDeleteMarker ||
 			(index > 0 && !history[index-1].Origin.IsDirectSuccessor(version.Version))
-		if isEveryVersionHeld || isHidden || (countsFromOwnTime && version.ModifiedAt < before) {
+		hasFormerTags := version.TagsReplacedAt != 0 && version.TagsReplacedAt < before
+		if isEveryVersionHeld || isHidden || hasFormerTags || (countsFromOwnTime && version.ModifiedAt < before) {
 			count++
 		}
 	}

@@ -114,6 +114,7 @@ func WalkKeys(
 		page := result.Objects
 		for position, origin := range page.Origins {
 			page.Objects[position].Origin = origin
+			page.Objects[position].TagsReplacedAt = page.TagReplacementTimes[position]
 		}
 		var keys []KeyHistory
 		for _, listed := range page.Objects {

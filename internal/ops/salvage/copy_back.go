@@ -402,7 +402,7 @@ func (c *copier) publishKey(ctx context.Context, name ObjectName) error {
 	if !c.IsDryRun {
 		_, err = c.index.Commit(ctx, indexcmd.Command{UpdateObject: &indexcmd.UpdateObject{
 			Target:  indexcmd.ObjectKey{Bucket: bucket.ID, Key: name.Key},
-			Version: versions[0].Version, IsPublic: new(true),
+			Version: versions[0].Version, IsPublic: new(true), SkipsHistory: true,
 		}})
 		if err == nil {
 			err = writeReceipts(ctx, c.buckets, []string{receipt})

@@ -2,6 +2,7 @@ package undo
 
 import (
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
 	"photostore/internal/ops/indexread"
 )
 
@@ -12,13 +13,13 @@ type Action string
 const (
 	// ActionUndelete makes an earlier version of a deleted key current.
 	ActionUndelete Action = "undelete"
-	// ActionRevert makes an earlier version of an overwritten key current.
+	// ActionRevert makes an earlier version of an overwritten key current, or one with its earlier tags and ACL.
 	ActionRevert Action = "revert"
 	// ActionHide puts a delete marker on a key that did not exist at the time.
 	ActionHide Action = "hide"
 	// ActionSkip leaves a key alone, because a client has changed it since the undo began.
 	ActionSkip Action = "skip"
-	// ActionUnknown leaves a key alone, because a version that it may have had at the time has been removed.
+	// ActionUnknown leaves a key alone, because the index does not show its state at the time.
 	ActionUnknown Action = "unknown"
 )
 
@@ -30,8 +31,10 @@ type change struct {
 	source *indexquery.ListedObject
 	// losesPublicACL means that source is public, and that the bucket refuses that ACL for a new version.
 	losesPublicACL bool
-	// sourcePromotedAt is model.Object.PromotedAt of source, which a listing lacks.
-	sourcePromotedAt int64
+	// attributes are those that source had at the target time, or nil if they have not changed since.
+	attributes *model.Attributes
+	// isSourceUncertain means that the manifest of source, unlike a listing, leaves the key's former state open.
+	isSourceUncertain bool
 }
 
 // planChange returns the change that gives a key its state at targetTime, in milliseconds since the Unix

@@ -65,7 +65,10 @@ type undoer struct {
 	// startIndex precedes every change that a client made after the run began.
 	startIndex model.LogIndex
 	format     model.Format
-	report     Report
+	// repetitionEnd is zero unless a restore has lost the changes around Time. A change up to repetitionEnd, in
+	// milliseconds since the Unix epoch, is then the operator's repetition of one that may have preceded Time.
+	repetitionEnd int64
+	report        Report
 }
 
 // Run can be interrupted and repeated. It commits one page of keys at a time, which leaves most of the
@@ -89,6 +92,9 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 	}
 	u := &undoer{Options: options, index: index, bucket: bucket, lastVersion: model.VersionID(result.LastID)}
 	u.startIndex, u.format = state.Index, state.Format
+	if u.repetitionEnd, err = u.readRepetitionEnd(ctx); err != nil {
+		return nil, err
+	}
 	u.report.ActionCounts = map[Action]int64{ActionUndelete: 0, ActionRevert: 0, ActionHide: 0, ActionSkip: 0}
 	return &u.report, indexread.WalkKeys(ctx, index, bucket.ID, options.Prefix,
 		func(keys []indexread.KeyHistory) error { return u.undoKeys(ctx, keys) })
@@ -102,7 +108,7 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 	var changes, uncertain []*change
 	for _, history := range keys {
 		planned := planChange(history, u.Time.UnixMilli(), u.UndoesOnlyDeletes)
-		if undatedKeys[planned.newest.Key] {
+		if undatedKeys[planned.newest.Key] || u.hasRepeatedDelete(history, planned.source) {
 			planned.action = ActionUnknown
 		}
 		if planned.action != "" && planned.newest.Version > u.lastVersion {
@@ -117,10 +123,13 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 		}
 	}
 	err = u.visitChanges(ctx, uncertain, func(planned *change, isApplied bool) {
-		if planned.sourcePromotedAt > u.Time.UnixMilli() && !u.UndoesOnlyDeletes {
-			planned.action = ActionUnknown // The removed version that hid the source may be the one of that time.
-		} else if isApplied {
+		switch {
+		case planned.isSourceUncertain:
+			planned.action = ActionUnknown
+		case isApplied:
 			planned.action = ""
+		case planned.action == "" && planned.attributes != nil:
+			planned.action = ActionRevert
 		}
 	})
 	if err == nil {
@@ -197,7 +206,7 @@ func (u *undoer) commitChanges(ctx context.Context, changes []*change) error {
 			IfUnchangedAfter: u.startIndex,
 		}
 		if planned.source != nil {
-			link.SourceVersion = planned.source.Version
+			link.SourceVersion, link.Attributes = planned.source.Version, planned.attributes
 		}
 		commands[index].LinkVersion = link
 	}
@@ -268,14 +277,29 @@ func (u *undoer) visitChanges(ctx context.Context, changes []*change, visit func
 			visit(planned, false)
 			continue
 		}
-		planned.sourcePromotedAt = source.PromotedAt
-		planned.losesPublicACL = u.bucket.CheckNewACL(source.Attributes.IsPublic) != nil
-		linked := source.Attributes
+		expected := u.selectAttributes(planned, source)
+		planned.losesPublicACL = u.bucket.CheckNewACL(expected.IsPublic) != nil
+		linked := expected
 		linked.IsPublic = linked.IsPublic && !planned.losesPublicACL
 		visit(planned, exists && sharesContent(newest, source) &&
-			(reflect.DeepEqual(newest.Attributes, source.Attributes) || reflect.DeepEqual(newest.Attributes, linked)))
+			(reflect.DeepEqual(newest.Attributes, expected) || reflect.DeepEqual(newest.Attributes, linked)))
 	}
 	return nil
+}
+
+// selectAttributes completes planned from the manifest of its source, and returns the attributes to restore.
+func (u *undoer) selectAttributes(planned *change, source *model.Object) model.Attributes {
+	if u.UndoesOnlyDeletes {
+		return source.Attributes
+	}
+	attributes, replacedAt, isKnown := source.FindAttributesAt(u.Time.UnixMilli())
+	if replacedAt != 0 {
+		planned.attributes = &attributes
+	}
+	// The removed version that hid a promoted source may be the one of that time.
+	planned.isSourceUncertain = !isKnown || source.PromotedAt > u.Time.UnixMilli() ||
+		(replacedAt != 0 && replacedAt <= u.repetitionEnd)
+	return attributes
 }
 
 // sharesContent compares the blobs, because different contents can have the same MD5 digest and the same CRC.

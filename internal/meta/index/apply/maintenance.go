@@ -36,6 +36,8 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 		if upload := t.ReadUpload(*command.ExpireUpload); upload != nil && t.IsUploadExpired(upload) {
 			t.removeUpload(upload)
 		}
+	case command.ExpireAttributes != nil && t.Format >= model.Format4:
+		t.expireAttributes(command.ExpireAttributes)
 	case command.ExpireVersion != nil:
 		expiry := command.ExpireVersion
 		t.recordDependentChange(expiry.Target)

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
@@ -117,6 +118,7 @@ var errNoSuchKey = model.Errorf(model.CodeNoSuchKey, "the key does not exist")
 func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.CommandResult {
 	object.Version, object.ModifiedAt = model.VersionID(t.assignID()), t.selectVersionTime(key)
 	object.PromotedAt, object.SharesDate = 0, t.isDateShared(key, object)
+	object.History = nil
 	object.IsNullVersion = key.bucket.Versioning != model.VersioningEnabled
 	t.recordOrigin(key, object)
 	var replaced *rows.Version
@@ -285,12 +287,16 @@ func (t *Transaction) updateObject(command *indexcmd.UpdateObject) (result index
 	if err := key.bucket.CheckNewACL(command.IsPublic != nil && *command.IsPublic); err != nil {
 		return result, err
 	}
+	attributes := row.Attributes
 	if command.SetTags {
-		row.Attributes.Tags = command.Tags
+		attributes.Tags = command.Tags
 	}
-	if command.IsPublic != nil {
-		row.Attributes.IsPublic = *command.IsPublic
+	assignIfSet(&attributes.IsPublic, command.IsPublic)
+	isChanged := attributes.IsPublic != row.Attributes.IsPublic || !slices.Equal(attributes.Tags, row.Attributes.Tags)
+	if isChanged && t.Format >= model.Format4 && !command.SkipsHistory {
+		row.RecordAttributeChange(t.batch.time, attributes.Tags, key.bucket.Versioning == model.VersioningEnabled)
 	}
+	row.Attributes = attributes
 	if row.IsCurrent && t.Format >= model.Format4 {
 		t.batch.replacedIndexes[key.ObjectKey], row.WrittenIndex = key.writtenIndex, t.batch.index
 	}

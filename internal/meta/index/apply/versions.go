@@ -2,6 +2,7 @@ package apply
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
@@ -112,6 +113,21 @@ func (t *Transaction) replaceBlobs(command *indexcmd.ReplaceBlobs) (result index
 	t.releaseVersionBlobs(row.Blobs)
 	t.storeEditedVersion(key, &replaced)
 	return describeVersion(&replaced.Object), nil
+}
+
+// expireAttributes records no change of the key either.
+func (t *Transaction) expireAttributes(command *indexcmd.ExpireAttributes) {
+	key, err := t.openKey(command.Target, t.batch.knownIndex)
+	if err != nil {
+		return // The next scan evaluates the rule again.
+	}
+	if row := t.findKeyVersion(key, command.Version); row != nil && row.History != nil {
+		history := *row.History
+		history.Former = slices.DeleteFunc(slices.Clone(history.Former),
+			func(former model.FormerAttributes) bool { return former.ReplacedAt <= command.ReplacedUntil })
+		row.History = &history
+		t.storeEditedVersion(key, row)
+	}
 }
 
 // Versions share whole lists of blobs, so the first blob identifies the list. Most indexes have no

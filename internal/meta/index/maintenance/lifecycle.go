@@ -51,6 +51,22 @@ func isSelectedByAnyRule(rules []model.LifecycleRule, object *model.Object, cont
 	return false
 }
 
+// findExpiredAttributes returns ReplacedAt of the newest former attributes of object that have been noncurrent for
+// as long as a rule allows, or zero.
+func findExpiredAttributes(rules []model.LifecycleRule, object *model.Object, now int64) int64 {
+	if object.History == nil {
+		return 0
+	}
+	for _, former := range slices.Backward(object.History.Former) {
+		if slices.ContainsFunc(rules, func(rule model.LifecycleRule) bool {
+			return rule.MatchesObject(object) && rows.HasAge(former.ReplacedAt, rule.NoncurrentDays, now)
+		}) {
+			return former.ReplacedAt
+		}
+	}
+	return 0
+}
+
 // findRulePrefix returns the longest prefix of all keys that the bucket's rules can expire.
 func findRulePrefix(bucket *model.Bucket) (prefix string, hasRules bool) {
 	for _, rule := range bucket.Lifecycle {
@@ -171,13 +187,16 @@ func (s *lifecycleScan) scanBucket(
 		cursor.Advance()
 		context := position.context
 		context.hasOlder = cursor.IsValid() && cursor.GetKey() == row.Key
+		target := indexcmd.ObjectKey{Bucket: bucket.ID, Key: row.Key}
 		if isSelectedByAnyRule(bucket.Lifecycle, &row.Object, context, v.WallTime) {
-			target := indexcmd.ObjectKey{Bucket: bucket.ID, Key: row.Key}
 			expiry := &indexcmd.ExpireVersion{Target: target, KnownIndex: position.knownIndex}
 			if !row.IsCurrent {
 				expiry.Version, position.expiredVersion = row.Version, row.Version
 			}
 			*steps = append(*steps, &indexcmd.Maintenance{ExpireVersion: expiry})
+		} else if until := findExpiredAttributes(bucket.Lifecycle, &row.Object, v.WallTime); until != 0 {
+			expiry := &indexcmd.ExpireAttributes{Target: target, Version: row.Version, ReplacedUntil: until}
+			*steps = append(*steps, &indexcmd.Maintenance{ExpireAttributes: expiry})
 		}
 		position.version = row.Version
 		if context.newerCount > 0 && !row.IsDeleteMarker {

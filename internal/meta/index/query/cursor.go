@@ -181,6 +181,7 @@ func (c *VersionCursor) readSummary() indexquery.ListedObject {
 		MD5:            object.MD5,
 		PartCount:      object.PartCount,
 		Origin:         object.Origin,
+		TagsReplacedAt: object.History.GetTagsReplacedAt(),
 	}
 }
 

@@ -90,6 +90,7 @@ func (v *View) ListObjects(query *indexquery.ListObjectsQuery) (*indexquery.Obje
 		page.Objects = append(page.Objects, object)
 		if query.IncludesOrigins {
 			page.Origins = append(page.Origins, object.Origin)
+			page.TagReplacementTimes = append(page.TagReplacementTimes, object.TagsReplacedAt)
 		}
 		return uint64(object.Version)
 	})

@@ -1,0 +1,126 @@
+package model
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// The limits of AttributeHistory.Former, which every lookup of the version carries. One element may exceed the size.
+const (
+	MaxFormerAttributesCount = 8
+	maxFormerAttributesSize  = 4 << 10
+)
+
+// The flags of encoded FormerAttributes.
+const (
+	flagFormerPublic = 1 << iota
+	flagRemovedTags
+)
+
+// AttributeHistory records the changes to a version's tags and ACL. It is replaced, never modified. Its times are in
+// milliseconds since the Unix epoch.
+type AttributeHistory struct {
+	// ChangedAt is the time of the last change.
+	ChangedAt int64
+	// Former has the states that are still known, oldest first.
+	Former []FormerAttributes
+}
+
+// FormerAttributes are the tags and the ACL of a version from SetAt, which is zero for the first, until ReplacedAt.
+type FormerAttributes struct {
+	SetAt, ReplacedAt int64
+	Tags              []Pair
+	IsPublic          bool
+	// HasRemovedTags means that the version now lacks one of Tags.
+	HasRemovedTags bool
+}
+
+// RecordAttributeChange precedes a change of the ACL, or of the tags to newTags. With keepsFormer it stores their
+// values, and then drops the states of the shortest duration that exceed the limits.
+func (o *Object) RecordAttributeChange(changedAt int64, newTags []Pair, keepsFormer bool) {
+	var history AttributeHistory
+	if o.History != nil {
+		history = *o.History
+	}
+	replaced := FormerAttributes{
+		SetAt: history.ChangedAt, ReplacedAt: max(changedAt, history.ChangedAt, o.ModifiedAt),
+		Tags: o.Attributes.Tags, IsPublic: o.Attributes.IsPublic,
+	}
+	history.ChangedAt, history.Former = replaced.ReplacedAt, slices.Clone(history.Former)
+	if keepsFormer {
+		history.Former = append(history.Former, replaced)
+	}
+	for len(history.Former) > MaxFormerAttributesCount ||
+		(len(history.Former) > 1 && len(history.appendEncoding(nil)) > maxFormerAttributesSize) {
+		durations := make([]int64, len(history.Former))
+		for index, former := range history.Former {
+			durations[index] = former.ReplacedAt - max(former.SetAt, o.ModifiedAt)
+		}
+		shortest := slices.Index(durations, slices.Min(durations))
+		history.Former = slices.Delete(history.Former, shortest, shortest+1)
+	}
+	for index := range history.Former {
+		former := &history.Former[index]
+		former.HasRemovedTags = slices.ContainsFunc(former.Tags,
+			func(tag Pair) bool { return !slices.Contains(newTags, tag) })
+	}
+	o.History = &history
+}
+
+// FindAttributesAt returns the attributes that the version had at targetTime, and when they were replaced, or zero.
+// isKnown is false if its history lacks them.
+func (o *Object) FindAttributesAt(targetTime int64) (attributes Attributes, replacedAt int64, isKnown bool) {
+	attributes = o.Attributes
+	if o.History == nil || o.History.ChangedAt <= targetTime {
+		return attributes, 0, true
+	}
+	for _, former := range o.History.Former {
+		if former.SetAt <= targetTime && targetTime < former.ReplacedAt {
+			attributes.Tags, attributes.IsPublic = former.Tags, former.IsPublic
+			return attributes, former.ReplacedAt, true
+		}
+	}
+	return attributes, 0, false
+}
+
+// GetTagsReplacedAt returns when the oldest removed tags that h holds were replaced, or zero. h may be nil.
+func (h *AttributeHistory) GetTagsReplacedAt() int64 {
+	if h == nil {
+		return 0
+	}
+	for _, former := range h.Former {
+		if former.HasRemovedTags {
+			return former.ReplacedAt
+		}
+	}
+	return 0
+}
+
+func (h *AttributeHistory) appendEncoding(data []byte) []byte {
+	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(h.ChangedAt)), uint64(len(h.Former)))
+	for _, former := range h.Former {
+		var flags byte
+		if former.IsPublic {
+			flags |= flagFormerPublic
+		}
+		if former.HasRemovedTags {
+			flags |= flagRemovedTags
+		}
+		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(former.SetAt)), uint64(former.ReplacedAt))
+		data = appendPairs(append(data, flags), former.Tags)
+	}
+	return data
+}
+
+func (r *fieldReader) readAttributeHistory() *AttributeHistory {
+	const minElementSize = 4
+	history := &AttributeHistory{ChangedAt: int64(r.readUvarint())}
+	history.Former = readList(r, minElementSize, func() FormerAttributes {
+		former := FormerAttributes{SetAt: int64(r.readUvarint()), ReplacedAt: int64(r.readUvarint())}
+		flags := r.readBounded(flagFormerPublic | flagRemovedTags)
+		former.IsPublic, former.HasRemovedTags = flags&flagFormerPublic != 0, flags&flagRemovedTags != 0
+		former.Tags = r.readPairs()
+		return former
+	})
+	return history
+}
