@@ -15,8 +15,12 @@ The first attempt counted the messages of reads too, which use the same field, a
 **What remains.** A write whose 250 ms ended before the new leader's last entry, or before its process started, can still be refused. Only wall clocks could
 date the stored log, and a wrong one would then break I6.
 
-A large write also still gets 503 if the key's tags or ACL change meanwhile. Behind a proxy that change may come from the write's own client, after it has given up,
-so the write must not follow it. It cannot precede it either: a reader may have seen the new tags on the old content. The refusal is the only safe answer.
+A delayed write also still gets 503 if the key's tags or ACL change meanwhile. Behind a proxy that change may come from the write's own client, after it has given up,
+so the write must not follow it. It cannot precede it either: a reader may have seen the new tags on the old content. The refusal is then the only safe answer.
+
+**Tags and ACLs.** On a healthy cluster that refused a copy of 192 MiB whose key was being tagged. Such a change now waits for the key's internal uploads, so it commits second
+(`TestChangeOfTagsFollowsALargeWriteInProgress`). No rule of the index changed. Each change costs one more read of the index, and up to 10 s beside a large write, even one of a slow client.
+It can itself get 503 if a later request overtakes it meanwhile. A write of up to 8 MiB has no internal upload, and one that is older than 10 s is not awaited, so both can still be refused.
 
 **Tests.** `TestWriteThatWaitedForAnElectionFollowsTheEarlierOnes`. `TestKnownBugWriteThatWaitedForARestartOfAllMembersSucceeds` and
 `TestKnownBugDelayedWriteSucceedsAfterAChangeOfTags` show what remains.

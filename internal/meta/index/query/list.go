@@ -155,7 +155,11 @@ func (v *View) listUploads(query *indexquery.ListUploadsQuery) (*indexquery.Uplo
 	if _, err := v.FindBucket(listRange.Bucket); err != nil {
 		return nil, err
 	}
-	cursor := v.openTableCursor(rows.TableUpload, listRange.Bucket, listRange.Prefix)
+	table := rows.TableUpload
+	if query.IsUnlisted {
+		table = rows.TableUnlistedUpload
+	}
+	cursor := v.openTableCursor(table, listRange.Bucket, listRange.Prefix)
 	defer cursor.close()
 	if query.AfterUpload == 0 {
 		cursor.SeekKey(listRange.After + "\x00")
