@@ -6,7 +6,7 @@
 
 **Cause.** It compared raw header values. MinIO returns UTF-8, and photostore the RFC 2047 form.
 
-**Fix.** It decodes RFC 2047 and Latin-1 on both sides.
+**Fix.** It decodes RFC 2047 and Latin-1 on both sides. The mirror's comparison, which lacked Latin-1, uses the same function.
 
 **Cost.** None.
 

@@ -14,6 +14,8 @@ type ChangedKey struct {
 	IsPlainDelete bool
 	// BatchTime is indexcmd.Batch.Time. No timestamp that the command assigns is earlier.
 	BatchTime int64
+	// ChangesACL means that the command sets the ACL of an existing version.
+	ChangesACL bool
 }
 
 // ListChangedKeys returns the keys whose versions entries may have changed, in log order. A key can occur
@@ -29,9 +31,10 @@ func ListChangedKeys(entries []wire.LogEntry) (keys []ChangedKey) {
 			command := &batch.Commands[index]
 			if key, hasKey := command.GetObjectKey(); hasKey {
 				isPlainDelete := command.DeleteObject != nil && command.DeleteObject.Version == model.LatestVersion
-				keys = append(keys, ChangedKey{key, isPlainDelete, batch.Time})
+				changesACL := command.UpdateObject != nil && command.UpdateObject.IsPublic != nil
+				keys = append(keys, ChangedKey{key, isPlainDelete, batch.Time, changesACL})
 			} else if command.Maintenance != nil && command.Maintenance.ExpireVersion != nil {
-				keys = append(keys, ChangedKey{command.Maintenance.ExpireVersion.Target, false, batch.Time})
+				keys = append(keys, ChangedKey{command.Maintenance.ExpireVersion.Target, false, batch.Time, false})
 			}
 		}
 	}

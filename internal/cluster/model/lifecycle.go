@@ -26,3 +26,11 @@ func (r *LifecycleRule) MatchesObject(object *Object) bool {
 		(r.SizeGreaterThan == nil || object.Size > *r.SizeGreaterThan) &&
 		(r.SizeLessThan == nil || object.Size < *r.SizeLessThan)
 }
+
+// ComputeObjectExpiry returns when the rule expires a current object that it matches, or zero if it never does.
+func (r *LifecycleRule) ComputeObjectExpiry(object *Object) int64 {
+	if r.ExpirationDays > 0 {
+		return ComputeExpiryTime(object.ModifiedAt, r.ExpirationDays)
+	}
+	return r.ExpirationDate
+}

@@ -29,3 +29,6 @@ type MirrorReport struct {
 	// Buckets has SOURCE=TARGET for each bucket, in sorted order. It is stored from Format4.
 	Buckets []string `cbor:"17,keyasint,omitempty"`
 }
+
+// LineageHeader has the Lineage in the response to HeadBucket, so that a mirror detects a restored destination.
+const LineageHeader = "x-photostore-lineage"

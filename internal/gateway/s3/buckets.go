@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/netip"
+	"strconv"
 	"strings"
 
 	"photostore/internal/cluster/indexcmd"
@@ -181,6 +182,7 @@ func (h *Handler) deleteBucket(r *request) error {
 
 func (h *Handler) headBucket(r *request) error {
 	r.setHeader("x-amz-bucket-region", region)
+	r.setHeader(model.LineageHeader, strconv.FormatUint(uint64(r.configVersion.lineage), 10))
 	return r.writeStatus(http.StatusOK)
 }
 

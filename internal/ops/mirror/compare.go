@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"mime"
 	"net/http"
 	"slices"
 	"strings"
@@ -20,6 +19,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"photostore/internal/base/headertext"
 	"photostore/internal/cluster/model"
 )
 
@@ -30,6 +30,22 @@ type difference struct {
 	isMissing bool
 	// inContent covers what only a PUT can change: the body, the content headers and the metadata.
 	inContent, inTags, inACL bool
+}
+
+// copyState has the properties of the destination's object that are no difference by themselves.
+type copyState struct {
+	// modifiedAt is the zero time without a valid Last-Modified.
+	modifiedAt time.Time
+	// hasExpiry means that a lifecycle rule of the destination selects the copy.
+	hasExpiry bool
+	// mayHidePublicACL means that both objects read as private. GetObjectAcl omits a grant that the bucket's
+	// settings ignore, and that grant takes effect again when they are removed.
+	mayHidePublicACL bool
+}
+
+// precedesObject reports whether a lifecycle rule would expire the copy before object.
+func (c copyState) precedesObject(object *model.Object) bool {
+	return !c.modifiedAt.IsZero() && c.modifiedAt.Unix() < time.UnixMilli(object.ModifiedAt).Unix()
 }
 
 // buildHeader returns the content headers and the metadata of object, as a download from the source has them.
@@ -46,10 +62,7 @@ func normalizeHeader(header http.Header) map[string]string {
 	fields := map[string]string{}
 	for name, values := range header {
 		if strings.HasPrefix(name, "X-Amz-Meta-") || slices.Contains(model.ContentHeaderNames, name) {
-			fields[name] = strings.Join(values, ",")
-			if decoded, err := new(mime.WordDecoder).DecodeHeader(fields[name]); err == nil {
-				fields[name] = decoded
-			}
+			fields[name] = headertext.DecodeMetadata(strings.Join(values, ","))
 		}
 	}
 	return fields
@@ -90,18 +103,19 @@ func (d *destination) confirmAbsence(ctx context.Context, target location) error
 	return fmt.Errorf("confirm the 404 of HeadObject: %w", err)
 }
 
-// compareObject compares the bodies only by their ETags. copiedAt is the time of the destination's object.
+// compareObject compares the bodies only by their ETags.
 func (d *destination) compareObject(
 	ctx context.Context, target location, object *model.Object,
-) (found difference, copiedAt time.Time, err error) {
+) (found difference, copied copyState, err error) {
 	header, err := d.headObject(ctx, target)
 	if header == nil {
-		return difference{isMissing: true}, copiedAt, err
+		return difference{isMissing: true}, copied, err
 	}
-	copiedAt, _ = http.ParseTime(header.Get("Last-Modified")) // It is the zero time without a valid header.
+	copied.modifiedAt, _ = http.ParseTime(header.Get("Last-Modified"))
+	copied.hasExpiry = header.Get("X-Amz-Expiration") != ""
 	if strings.Trim(header.Get("ETag"), `"`) != object.FormatETag() ||
 		!maps.Equal(normalizeHeader(header), normalizeHeader(buildHeader(object))) {
-		return difference{inContent: true}, copiedAt, nil
+		return difference{inContent: true}, copied, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -110,17 +124,18 @@ func (d *destination) compareObject(
 	if err == nil {
 		found.inTags = encodeTags(tags.TagSet) != encodeTags(convertTags(object))
 	} else if getStatus(err) != http.StatusNotImplemented {
-		return found, copiedAt, err
+		return found, copied, err
 	}
 	acl, err := d.client.GetObjectAcl(ctx, &s3.GetObjectAclInput{Bucket: &target.bucket, Key: &target.key})
 	if err == nil {
 		found.inACL = object.Attributes.IsPublic != slices.ContainsFunc(acl.Grants, func(grant types.Grant) bool {
 			return grant.Grantee != nil && aws.ToString(grant.Grantee.URI) == allUsersURI
 		})
+		copied.mayHidePublicACL = !object.Attributes.IsPublic && !found.inACL
 	} else if getStatus(err) != http.StatusNotImplemented {
-		return found, copiedAt, err
+		return found, copied, err
 	}
-	return found, copiedAt, nil
+	return found, copied, nil
 }
 
 // compareBody reads both bodies. A copy that cannot be read counts as different, because an upload repairs it.

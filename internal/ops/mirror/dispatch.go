@@ -94,6 +94,7 @@ func (m *mirror) dispatchTasks(ctx context.Context, group *errgroup.Group, selec
 			return nil
 		})
 	}
+	startedAt := uint64(time.Now().UnixMilli())
 	for loadedCount := 0; ; {
 		tasks, err := m.awaitTasks(ctx, selected)
 		if err != nil {
@@ -105,6 +106,9 @@ func (m *mirror) dispatchTasks(ctx context.Context, group *errgroup.Group, selec
 			}
 			// A lane is loaded in order, so what an earlier process had loaded is now at its head.
 			wasInterrupted := stored.sequence <= m.inheritedSequence && loadedCount < maxLoadedTasks
+			if dueAt, _ := decodeTaskKey(stored.rowKey); selected == laneRechecks && dueAt > startedAt {
+				wasInterrupted = false // No earlier process has loaded it.
+			}
 			loadedCount++
 			if !m.keys.addTask(loadedTask{stored, limits, wasInterrupted}) {
 				continue

@@ -184,9 +184,10 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt
 				namesByID[id] = name
 			}
 		}
-		earliestTimes := map[objectName]int64{}
+		earliestTimes, changesACL := map[objectName]int64{}, map[objectName]bool{}
 		for _, changed := range changedKeys {
 			name := objectName{Bucket: namesByID[changed.Bucket], Key: changed.Key}
+			changesACL[name] = changesACL[name] || changed.ChangesACL
 			if earliest, isKnown := earliestTimes[name]; !isKnown || changed.BatchTime < earliest {
 				earliestTimes[name] = changed.BatchTime
 			}
@@ -196,8 +197,10 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt
 			name := objectName{Bucket: namesByID[changed.Bucket], Key: changed.Key}
 			if name.Bucket != "" && !isAdded[name] {
 				isAdded[name] = true
-				u.addTask(laneChanges, 0,
-					task{Name: name, ChangedAfter: s.FollowedAt, OverwrittenAfter: earliestTimes[name]})
+				u.addTask(laneChanges, 0, task{
+					Name: name, ChangedAfter: s.FollowedAt, OverwrittenAfter: earliestTimes[name],
+					ChangesACL: changesACL[name],
+				})
 			}
 			mayHaveReturned[name] = mayHaveReturned[name] || !changed.IsPlainDelete
 		}

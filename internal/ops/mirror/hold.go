@@ -18,6 +18,8 @@ const (
 	HeldKeysFile = "held.jsonl"
 	// acceptedFile is HeldKeysFile after AcceptSource.
 	acceptedFile = "accepted.jsonl"
+	// unknownAction is listed for a key that has failed, so that the mirror may yet replace or delete it.
+	unknownAction = "unknown"
 )
 
 // AcceptSource ends the hold of the mirror in directory, whether or not it is running.
@@ -34,6 +36,7 @@ func (m *mirror) beginHold(reason string) error {
 	defer m.holdMutex.Unlock()
 	m.Logger.Warn("the mirror changes no existing object until `photostore mirror accept`",
 		"reason", reason, "held_keys", filepath.Join(m.Directory, HeldKeysFile))
+	m.unknownKeys = nil
 	// The acceptance of an earlier hold must not end this one, even after a power loss. Its lines are needed
 	// while any of its changes is still held.
 	var err error
@@ -71,8 +74,24 @@ func (m *mirror) recordHeldChange(name objectName, action string) error {
 	if stored, _ := m.queue.getState(); stored.HoldReason == "" {
 		return nil
 	}
+	if action == unknownAction && m.unknownKeys[name] {
+		return nil
+	}
+	if m.unknownKeys == nil || len(m.unknownKeys) == maxRememberedKeys {
+		m.unknownKeys = map[objectName]bool{}
+	}
+	m.unknownKeys[name] = action == unknownAction
 	line, err := json.Marshal(map[string]string{"bucket": name.Bucket, "key": name.Key, "action": action})
 	return errors.Join(err, m.appendHeldKeys(append(line, '\n')))
+}
+
+// recordFailedKey lists a key during a hold, because its retry can follow AcceptSource.
+func (m *mirror) recordFailedKey(name objectName) error {
+	if stored, _ := m.queue.getState(); stored.HoldReason == "" {
+		return nil
+	}
+	return errors.Join(m.queue.updateTasks(func(u *update) { u.deleteRow(name.encodeRowKey(rowHeldAction)) }),
+		m.recordHeldChange(name, unknownAction))
 }
 
 func (m *mirror) appendHeldKeys(lines []byte) error {

@@ -94,7 +94,9 @@ type mirror struct {
 	// probes lets all workers wait for one probe of an unreachable store.
 	probes singleflight.Group
 	// holdMutex orders the start and the end of a hold with the recording of held keys.
-	holdMutex   sync.Mutex
+	holdMutex sync.Mutex
+	// unknownKeys, under holdMutex, is true for recent keys whose last line in HeldKeysFile has unknownAction.
+	unknownKeys map[objectName]bool
 	lastFailure atomic.Pointer[failure]
 	failureLog  rate.Sometimes
 }

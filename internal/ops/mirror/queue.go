@@ -87,6 +87,8 @@ type task struct {
 	// OverwrittenAfter is the earliest time of an overwrite that the task must find even if it has kept the ETag,
 	// as bodies with a crafted MD5 digest do. Zero means any time.
 	OverwrittenAfter int64 `cbor:"9,keyasint,omitempty"`
+	// ChangesACL means that the task is for a command that sets an ACL.
+	ChangesACL bool `cbor:"10,keyasint,omitempty"`
 }
 
 // storedTask is a task that the queue has handed out.

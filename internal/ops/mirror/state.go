@@ -40,6 +40,8 @@ type bucketState struct {
 	Scan        scanCursor       `cbor:"4,keyasint,omitzero"`
 	// NeedsCreation means that the destination bucket was lost, and may not yet exist with its versioning.
 	NeedsCreation bool `cbor:"5,keyasint,omitempty"`
+	// TargetLineage is the last model.LineageHeader of the destination, or empty if it has sent none.
+	TargetLineage string `cbor:"6,keyasint,omitempty"`
 }
 
 // scanPhase says whose keys a scan lists. The values are stored.

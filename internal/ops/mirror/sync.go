@@ -70,6 +70,10 @@ type keySync struct {
 	overwrittenAfter int64
 	// reliesOnETag means that the last attempt took the bodies for equal without reading them.
 	reliesOnETag bool
+	// changesACL is task.ChangesACL of any task.
+	changesACL bool
+	// mayKeepHiddenACL means that the last attempt has ignored a refusal in resetACL.
+	mayKeepHiddenACL bool
 }
 
 // runTasks replaces tasks, which belong to one key, with whatever remains to be done. It fails only
@@ -89,6 +93,7 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 			isNeeded, failureCount = true, max(failureCount, loaded.FailureCount)
 			s.mayBeEqual = s.mayBeEqual || (loaded.lane != laneChanges && !loaded.IsFirstCopy) ||
 				loaded.wasInterrupted
+			s.changesACL = s.changesACL || loaded.ChangesACL || loaded.lane == laneHeld
 			s.ifAbsent = s.ifAbsent && loaded.IfAbsent
 			s.overwrittenAfter = min(s.overwrittenAfter, loaded.OverwrittenAfter)
 		}
@@ -102,8 +107,13 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	// A task that is still in the queue may be for an earlier overwrite.
-	if err == nil && result == outcomeEqual && !s.reliesOnETag {
+	if err != nil {
+		if err := m.recordFailedKey(s.name); err != nil {
+			return err
+		}
+	}
+	// A task that is still in the queue may be for an earlier overwrite or change of the ACL.
+	if err == nil && result == outcomeEqual && !s.reliesOnETag && !s.mayKeepHiddenACL {
 		m.keys.recordSync(s.name, before.LastSequence)
 	}
 	return m.queue.updateTasks(func(u *update) {
@@ -133,7 +143,7 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 	case err != nil:
 		retry := task{
 			Name: s.name, FailureCount: failureCount + 1, MayHaveLateWrite: s.mayHaveLateWrite,
-			FirstDelayedAt: s.firstDelayedAt, OverwrittenAfter: s.overwrittenAfter,
+			FirstDelayedAt: s.firstDelayedAt, OverwrittenAfter: s.overwrittenAfter, ChangesACL: s.changesACL,
 		}
 		u.addTask(laneRetries, min(retryDelayStep*time.Duration(retry.FailureCount), maxLaneRetryDelay), retry)
 	case result == outcomeHeld || result == outcomeHeldAgain:
@@ -233,18 +243,20 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, isHoldin
 	}
 	content := sourceContent{object: object, open: s.OpenContent, bytes: s.bytes}
 	found, isOverwritten := difference{isMissing: true}, max(object.ModifiedAt, object.PromotedAt) >= s.overwrittenAfter
-	s.reliesOnETag = false
+	var copied copyState
+	s.reliesOnETag, s.mayKeepHiddenACL = false, false
 	if needsComparison := s.mayBeEqual || isHolding; needsComparison ||
 		(object.Size > maxUncomparedSize && !isOverwritten) {
-		var copiedAt time.Time
 		var err error
-		if found, copiedAt, err = s.destination.compareObject(ctx, s.getTarget(), object); err != nil {
+		if found, copied, err = s.destination.compareObject(ctx, s.getTarget(), object); err != nil {
 			return 0, err
 		}
 		switch {
 		case found.isMissing, found.inContent:
+		case isOverwritten && !isHolding && copied.precedesObject(object):
+			found.inContent = true
 		// After a restore, only the time of the copy shows an overwrite that the source has lost.
-		case isOverwritten, needsComparison && copiedAt.UnixMilli() >= s.overwrittenAfter:
+		case isOverwritten, needsComparison && copied.modifiedAt.UnixMilli() >= s.overwrittenAfter:
 			if found.inContent, err = s.destination.compareBody(ctx, s.getTarget(), content); err != nil {
 				return 0, err
 			}
@@ -252,7 +264,15 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, isHoldin
 			s.reliesOnETag = true
 		}
 	}
+	if copied.mayHidePublicACL && !found.inContent {
+		var err error
+		if found.inContent, err = s.resetACL(ctx, object); err != nil {
+			return 0, err
+		}
+	}
 	switch {
+	case found == difference{} && isOverwritten && copied.hasExpiry && copied.precedesObject(object):
+		// The bodies are equal, so even during a hold the upload only postpones the expiry.
 	case found == difference{}:
 		return outcomeEqual, nil
 	case isHolding && !found.isMissing:
@@ -261,6 +281,17 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, isHoldin
 		return outcomeEqual, s.recordWrite(s.destination.updateObject(ctx, s.getTarget(), object, found))
 	}
 	return outcomeEqual, s.recordWrite(s.destination.putObject(ctx, s.getTarget(), content))
+}
+
+// resetACL removes a hidden grant from the copy of a private object. If the destination refuses that, as a bucket
+// with ACLs disabled does, a change of the ACL needs an upload.
+func (s *keySync) resetACL(ctx context.Context, object *model.Object) (needsUpload bool, err error) {
+	err = s.recordWrite(s.destination.updateObject(ctx, s.getTarget(), object, difference{inACL: true}))
+	if !isRefusal(err) || isOverload(err) {
+		return false, err
+	}
+	s.mayKeepHiddenACL = !s.changesACL
+	return s.changesACL, nil
 }
 
 func (s *keySync) syncDeletion(ctx context.Context, isHolding bool) (outcome, error) {

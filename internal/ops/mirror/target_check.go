@@ -27,10 +27,10 @@ type sample struct {
 	nextKey string
 }
 
-// runTargetChecks copies a bucket again if its destination has been removed or emptied, which no change in the
-// log would show.
+// runTargetChecks copies a bucket again if its destination has been removed, emptied or restored, which no change
+// in the log would show.
 func (m *mirror) runTargetChecks(ctx context.Context) error {
-	samples := map[string]*sample{}
+	samples, restores := map[string]*sample{}, restoreDetector{m, map[string]bool{}}
 	for name := range m.Buckets {
 		samples[name] = &sample{}
 	}
@@ -40,7 +40,8 @@ func (m *mirror) runTargetChecks(ctx context.Context) error {
 			return err
 		}
 		for name, source := range sources {
-			if err := m.repairTarget(ctx, source, samples[name]); err != nil && ctx.Err() == nil {
+			err := cmp.Or(restores.checkLineage(ctx, source), m.repairTarget(ctx, source, samples[name]))
+			if err != nil && ctx.Err() == nil {
 				m.recordFailure(fmt.Errorf("check the destination bucket %s: %w", m.Buckets[name], err))
 			}
 		}
@@ -131,7 +132,7 @@ func selectSampleObjects(candidates []indexquery.ListedObject) []indexquery.List
 	return []indexquery.ListedObject{candidates[0], candidates[1+rand.IntN(len(candidates)-1)]}
 }
 
-// isSampleMissing reports whether the destination lacks listed, and the source still has it.
+// isSampleMissing reports whether the destination lacks listed, and the source still has it unexpired.
 func (m *mirror) isSampleMissing(
 	ctx context.Context, source *model.Bucket, listed *indexquery.ListedObject,
 ) (bool, error) {
@@ -142,7 +143,15 @@ func (m *mirror) isSampleMissing(
 	resolution, err := m.Index.Resolve(ctx, "", source.Name, listed.Key, model.LatestVersion)
 	current := resolution.Object
 	return err == nil && current != nil && current.Version == listed.Version &&
-		current.ModifiedAt == listed.ModifiedAt, err
+		current.ModifiedAt == listed.ModifiedAt && !isExpiryDue(resolution.Bucket, current), err
+}
+
+// isExpiryDue reports whether a destination with the lifecycle rules of source may have expired object.
+func isExpiryDue(source *model.Bucket, object *model.Object) bool {
+	return slices.ContainsFunc(source.Lifecycle, func(rule model.LifecycleRule) bool {
+		expiryTime := rule.ComputeObjectExpiry(object)
+		return expiryTime != 0 && expiryTime <= time.Now().Add(maxClockSkew).UnixMilli() && rule.MatchesObject(object)
+	})
 }
 
 // removeFailedObjects returns those objects of a source bucket that have no task in laneRetries.

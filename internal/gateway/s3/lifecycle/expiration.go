@@ -14,10 +14,7 @@ func FormatExpiration(rules []model.LifecycleRule, object *model.Object) string 
 	var ruleID string
 	for index := range rules {
 		rule := &rules[index]
-		expiryTime := rule.ExpirationDate
-		if rule.ExpirationDays > 0 {
-			expiryTime = model.ComputeExpiryTime(object.ModifiedAt, rule.ExpirationDays)
-		}
+		expiryTime := rule.ComputeObjectExpiry(object)
 		if expiryTime != 0 && (earliestTime == 0 || expiryTime < earliestTime) && rule.MatchesObject(object) {
 			earliestTime, ruleID = expiryTime, rule.ID
 		}

@@ -1,0 +1,174 @@
+package mirror
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+)
+
+func isUpload(request *http.Request) bool {
+	return request.Method == http.MethodPut && request.URL.RawQuery == ""
+}
+
+func TestComparisonRenewsACopyThatPrecedesItsSource(t *testing.T) {
+	for name, test := range map[string]struct {
+		isRestored, hasExpiry bool
+		expectedUploadCount   int
+	}{"scan": {false, false, 1}, "hold with expiry": {true, true, 1}, "hold without expiry": {true, false, 0}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, m, stop := startMockMirror(t, 0)
+				defer stop()
+				s.changeAndWait("photo", "content")
+				copiedAt, uploadCount := time.Now(), 0
+				time.Sleep(time.Minute)
+				s.runLocked(func() {
+					s.changeTimes["photo"] = time.Now().UnixMilli()
+					s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+						if isUpload(request) {
+							copiedAt, uploadCount = time.Now(), uploadCount+1
+						}
+						if test.hasExpiry {
+							writer.Header().Set("X-Amz-Expiration", `rule-id="all"`)
+						}
+						writer.Header().Set("Last-Modified", copiedAt.UTC().Format(http.TimeFormat))
+						return false
+					}
+				})
+				for range 2 {
+					require.NoError(t, m.restartAtEndOfLog(t.Context(), test.isRestored))
+					time.Sleep(time.Minute)
+				}
+				s.runLocked(func() { require.Equal(t, test.expectedUploadCount, uploadCount) })
+				require.Zero(t, countTasks(m))
+			})
+		})
+	}
+}
+
+func TestHiddenPublicACLIsRemoved(t *testing.T) {
+	for _, aclStatus := range []int{http.StatusOK, http.StatusBadRequest} {
+		t.Run(fmt.Sprint(aclStatus), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, m, stop := startMockMirror(t, 0)
+				defer stop()
+				s.changeAndWait("photo", strings.Repeat("x", maxUncomparedSize+1))
+				storedACL := "public-read"
+				s.runLocked(func() {
+					s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+						isACLRequest := request.URL.Query().Has("acl")
+						if isUpload(request) || request.Method == http.MethodPut && aclStatus == http.StatusOK {
+							storedACL = request.Header.Get("X-Amz-Acl")
+						} else if request.Method == http.MethodPut {
+							writer.WriteHeader(aclStatus)
+						}
+						return isACLRequest
+					}
+					s.appendCommand(indexcmd.Command{UpdateObject: &indexcmd.UpdateObject{
+						Target: indexcmd.ObjectKey{Bucket: mockSourceBucket.ID, Key: "photo"}, IsPublic: new(false),
+					}})
+				})
+				time.Sleep(2 * logReadDuration)
+				s.runLocked(func() { require.NotEqual(t, "public-read", storedACL) })
+				require.Zero(t, countTasks(m))
+			})
+		})
+	}
+}
+
+func TestExpiryAtTheDestinationStartsNoScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		s.changeAndWait("photo", "content")
+		bucket := *mockSourceBucket
+		bucket.Lifecycle = []model.LifecycleRule{{IsEnabled: true, ExpirationDate: time.Now().UnixMilli()}}
+		s.runLocked(func() {
+			s.editResolution = func(resolution *metaclient.Resolution) { resolution.Bucket = &bucket }
+			clear(s.destination)
+		})
+		time.Sleep(4 * logReadDuration)
+		stored, _ := m.queue.getState()
+		require.Equal(t, 1, stored.Buckets["photos"].Scan.Number)
+	})
+}
+
+func TestRestoredDestinationIsComparedAgain(t *testing.T) {
+	for name, test := range map[string]struct {
+		statusBeforeRestore int
+		expectedContent     string
+	}{"standby": {http.StatusServiceUnavailable, "source"}, "after a fail-over": {http.StatusForbidden, "restored"}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, _, stop := startMockMirror(t, 0)
+				defer stop()
+				lineage, status := "1", 0
+				s.runLocked(func() {
+					s.interceptRequest = func(writer http.ResponseWriter, _ *http.Request) bool {
+						writer.Header().Set("X-Photostore-Lineage", lineage)
+						if status != 0 {
+							writer.WriteHeader(status)
+						}
+						return status != 0
+					}
+				})
+				s.changeAndWait("photo", "source")
+				s.runLocked(func() { status = test.statusBeforeRestore })
+				time.Sleep(2 * targetCheckInterval)
+				s.runLocked(func() { lineage, status, s.destination["photo"] = "2", 0, "restored" })
+				time.Sleep(2 * targetCheckInterval)
+				s.runLocked(func() {
+					require.Equal(t, test.expectedContent, s.destination["photo"])
+					require.Equal(t, test.expectedContent == "restored", s.report.HeldCount == 1)
+				})
+			})
+		})
+	}
+}
+
+func TestHeldFileListsAKeyWhoseComparisonFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		s.changeAndWait("photo", "content")
+		require.NoError(t, m.beginHold("a test"))
+		s.runLocked(func() { s.failsObjectRequests = true })
+		s.changeAndWait("photo", "")
+		s.runLocked(func() { s.failsObjectRequests = false })
+		time.Sleep(maxLaneRetryDelay)
+		lines, err := os.ReadFile(filepath.Join(m.Directory, HeldKeysFile))
+		require.NoError(t, err)
+		require.Equal(t, `{"action":"unknown","bucket":"photos","key":"photo"}`+"\n"+
+			`{"action":"delete","bucket":"photos","key":"photo"}`+"\n", string(lines))
+	})
+}
+
+func TestRestartDoesNotMultiplyPendingRechecks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		require.NoError(t, m.queue.updateTasks(func(u *update) {
+			u.addTask(laneRechecks, time.Minute, task{Name: objectName{Bucket: "photos", Key: "photo"}})
+		}))
+		stop()
+		m, stop = s.startMirror(t, m.Directory, 0)
+		defer stop()
+		time.Sleep(2 * time.Minute)
+		require.Zero(t, countTasks(m))
+	})
+}
+
+func TestLatin1MetadataEqualsItsEncodedForm(t *testing.T) {
+	require.Equal(t, normalizeHeader(http.Header{"X-Amz-Meta-Title": {"Kes\xe4"}}),
+		normalizeHeader(http.Header{"X-Amz-Meta-Title": {"=?UTF-8?b?S2Vzw6Q=?="}}))
+}
