@@ -41,6 +41,12 @@ func newGroupClock(measuredAt time.Time, readings []int64, voterCount int) *grou
 	return &groupClock{measuredAt, readings[len(readings)-majority], readings[majority-1]}
 }
 
+// limitLatest takes the readings of c and the estimates for the voters that have not answered. They never
+// raise earliest, by which lifecycle rules delete.
+func (c *groupClock) limitLatest(estimates []int64, voterCount int) {
+	c.latest = max(c.earliest, min(c.latest, newGroupClock(c.measuredAt, estimates, voterCount).latest))
+}
+
 // readBounds extrapolates with the monotonic clock.
 func (c *groupClock) readBounds(now time.Time) (earliest, latest time.Time) {
 	elapsed := now.Sub(c.measuredAt)
@@ -80,15 +86,16 @@ func (n *leaderTerm) pollClocks(ctx context.Context) {
 	var mutex sync.Mutex
 	var readings []int64
 	var calls sync.WaitGroup
+	var addresses []string
 	for _, voter := range voters {
+		addresses = append(addresses, voter.Address)
 		calls.Go(func() {
-			reading, err := wire.MethodReadClock.Call(ctx, n.client.GetTransport(), voter.Address, &rpc.Empty{})
-			if err != nil {
+			if !n.clocks.readClock(ctx, n.client.GetTransport(), voter.Address) {
 				return
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			readings = append(readings, reading.Time-time.Since(startedAt).Milliseconds())
+			readings = append(readings, n.clocks.estimateReadings(startedAt, voter.Address)...)
 			// A paused member must not delay the first step of a term.
 			clock := newGroupClock(startedAt, readings, len(voters))
 			if clock != nil && clock.latest-clock.earliest <= clockPollTimeout.Milliseconds() {
@@ -98,6 +105,7 @@ func (n *leaderTerm) pollClocks(ctx context.Context) {
 	}
 	calls.Wait()
 	if clock := newGroupClock(startedAt, readings, len(voters)); clock != nil {
+		clock.limitLatest(n.clocks.estimateReadings(startedAt, addresses...), len(voters))
 		n.clock.Store(clock)
 	}
 }

@@ -40,3 +40,19 @@ func TestOnlyAClientsChangeAfterAStopWaitsForTheClock(t *testing.T) {
 	maintenance := &wire.CommitRequest{Timing: &arrivals.Timing{}}
 	require.False(t, needsClockAdvance(maintenance, now.Add(-time.Hour), now))
 }
+
+func TestLastReadingOfAStoppedMemberDecidesBetweenTwoClocks(t *testing.T) {
+	const slow, correct, fast = 100_000, 500_000, 900_000
+	now := time.Now()
+	for _, test := range []struct{ other, stopped, earliest int64 }{
+		{fast, correct, correct}, {slow, correct, slow}, {correct, slow, correct}, {correct, fast, correct},
+	} {
+		var history clockHistory
+		history.samples.Store("leader", clockSample{correct, now})
+		history.samples.Store("other", clockSample{test.other, now})
+		history.samples.Store("stopped", clockSample{test.stopped - 60_000, now.Add(-time.Minute)})
+		clock := newGroupClock(now, history.estimateReadings(now, "leader", "other"), 3)
+		clock.limitLatest(history.estimateReadings(now, "leader", "other", "stopped"), 3)
+		require.Equal(t, &groupClock{now, test.earliest, correct}, clock, "%+v", test)
+	}
+}

@@ -76,6 +76,7 @@ type node struct {
 	gateways   gatewayRegistry
 	witnesses  *witnessWriter
 	rollbacks  *rollbackCheck
+	clocks     clockHistory
 }
 
 // Run serves until ctx ends or the disk fails. A leader hands over before it returns.
@@ -162,6 +163,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	var workers sync.WaitGroup
 	workers.Go(func() { n.runLeaderDuties(ctx) })
+	workers.Go(func() { n.runFollowerClockPolls(ctx) })
 	workers.Go(func() { n.rollbacks.run(ctx) })
 	// The commits that are in progress during a handover still need it.
 	witnessCtx, stopWitnesses := context.WithCancel(context.WithoutCancel(ctx))
