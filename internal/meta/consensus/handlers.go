@@ -198,7 +198,7 @@ func (n *Node) listSilentMembers(ctx context.Context, members []wire.MemberStatu
 		ids[index] = member.ID
 		if member.IsLeader {
 			ids[index] = 0
-		} else if member.IsReachable {
+		} else {
 			probes.Go(func() {
 				report, err := wire.MethodRaftProbe.Call(ctx, n.client, member.Address, &wire.MemberReport{})
 				if err == nil && report.ID == member.ID {

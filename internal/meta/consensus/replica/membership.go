@@ -136,7 +136,7 @@ func (c *Core) AddMember(report wire.MemberReport, done ProposalCallback) {
 	})
 }
 
-// RemoveMember removes the named member, unless the rest would have no reachable majority. A leader
+// RemoveMember removes the named member, unless the rest would have no working majority. A leader
 // that is asked to remove itself starts a transfer and fails with model.CodeNotLeader. silentIDs names
 // the members that have not answered since the request arrived.
 func (c *Core) RemoveMember(name string, done ProposalCallback, silentIDs ...uint64) {
@@ -146,13 +146,8 @@ func (c *Core) RemoveMember(name string, done ProposalCallback, silentIDs ...uin
 			return nil, newNoMemberError(name)
 		}
 		members := slices.Delete(slices.Clone(c.record.Members), index, index+1)
-		reachable := slices.DeleteFunc(slices.Clone(members), func(member model.Member) bool {
-			return !c.isReachable(member.ID) || slices.Contains(silentIDs, member.ID)
-		})
-		if countVoters(reachable) <= countVoters(members)/2 {
-			return nil, model.Errorf(model.CodeInvalidRequest,
-				"without %q only %d of %d voters are reachable, which is no majority",
-				name, countVoters(reachable), countVoters(members))
+		if err := c.checkRemainingMajority(name, members, silentIDs); err != nil {
+			return nil, err
 		}
 		if name != c.config.Name {
 			return members, nil
@@ -162,6 +157,36 @@ func (c *Core) RemoveMember(name string, done ProposalCallback, silentIDs ...uin
 		}
 		return nil, c.newNotLeaderError()
 	})
+}
+
+// checkRemainingMajority fails unless members can commit without the member removedName. It returns
+// model.CodeUnavailable, which the caller retries, if the cause may end within seconds.
+func (c *Core) checkRemainingMajority(removedName string, members []model.Member, silentIDs []uint64) error {
+	voterCount := countVoters(members)
+	usable := slices.DeleteFunc(slices.Clone(members), func(member model.Member) bool {
+		return !c.isReachable(member.ID) || slices.Contains(silentIDs, member.ID)
+	})
+	if countVoters(usable) <= voterCount/2 {
+		code := model.CodeInvalidRequest
+		// Followers exchange no Raft messages, so a new leader has heard only from those that elected it.
+		if c.now-c.election.leaderSince < maxLeaderTimeoutTicks {
+			code = model.CodeUnavailable
+		}
+		return model.Errorf(code, "without %q only %d of %d voters are reachable, which is no majority",
+			removedName, countVoters(usable), voterCount)
+	}
+	usable = slices.DeleteFunc(usable, func(member model.Member) bool {
+		if member.ID == c.state.ID {
+			return c.isStalled()
+		}
+		return c.getPeer(member.ID).report.IsStalled
+	})
+	if countVoters(usable) <= voterCount/2 {
+		return model.Errorf(model.CodeUnavailable,
+			"without %q only %d of %d voters are reachable and have no stalled disk, which is no majority",
+			removedName, countVoters(usable), voterCount)
+	}
+	return nil
 }
 
 // replaceMember admits the node that answers at the address of member under a new ID. The old ID

@@ -134,3 +134,28 @@ func TestVotersThatForgotARemovalElectALeader(t *testing.T) {
 	c.start(c.members...)
 	c.commit(1)
 }
+
+func TestRemovalCountsNoMemberWithAStalledDisk(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	followers := c.listFollowers()
+	followers[0].isDiskStalled = true
+	c.commit(1)
+	c.runTicks(4 * ticksPerSecond)
+	require.ErrorContains(t, c.removeMember(followers[1].name), "stalled disk")
+	require.ErrorContains(t, c.removeMember(c.waitForLeader().name), "stalled disk")
+	require.NoError(t, c.removeMember(followers[0].name))
+	c.commit(1)
+}
+
+func TestNewLeaderLetsARemovalBeRetriedUntilItHasHeardFromAllMembers(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.runTicks(5 * ticksPerSecond)
+	removed, followers := c.waitForLeader(), c.listFollowers()
+	followers[1].isPaused = true
+	require.NoError(t, removed.core.TransferLeadership(followers[0].name))
+	c.waitUntil("the successor leads", func() bool { return c.findLeader() == followers[0] })
+	require.Equal(t, model.CodeUnavailable, model.CodeOf(c.removeMember(removed.name)))
+	followers[1].isPaused = false
+	c.runTicks(ticksPerSecond)
+	require.NoError(t, c.removeMember(removed.name))
+}
