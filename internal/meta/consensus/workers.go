@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -147,6 +148,7 @@ func (n *Node) fetchSnapshot(address string) {
 	timeout, startedAt := max(n.fetchTimeout, minFetchTimeout), time.Now()
 	receiver := checkpoint.Receiver{
 		FS: n.config.FS, Client: n.client, Verifier: n.config.Verifier, CallTimeout: timeout,
+		AbortsSlowTransfer: timeout < maxFetchTimeout,
 	}
 	var record replica.Record
 	fetched, err := receiver.Fetch(n.ctx, address, n.storage.GetStagedDirectory())
@@ -157,7 +159,12 @@ func (n *Node) fetchSnapshot(address string) {
 		n.fetchTimeout = min(2*timeout, maxFetchTimeout)
 	}
 	// A stopped node resumes the transfer after its restart.
-	_ = n.extendLog(func(core *replica.Core) { core.CompleteFetch(record, err) })
+	_ = n.extendLog(func(core *replica.Core) {
+		core.CompleteFetch(record, err)
+		if errors.Is(err, checkpoint.ErrSlowSource) {
+			core.ChangeSnapshotSource()
+		}
+	})
 }
 
 // runAsWorker runs work, which uses the storage, unless the node has stopped. Close waits for it.

@@ -44,7 +44,7 @@ type BackupFile struct {
 
 // WriteBackup writes a backup to directory, which must be empty or absent, from the first of
 // addresses that provides an intact checkpoint. If mustBeCurrent is set, the backup includes every write
-// that was acknowledged before the call. A member that exceeds CallTimeout is tried again after the others.
+// that was acknowledged before the call. A member that is slow or times out is tried again after the others.
 func (r Receiver) WriteBackup(
 	ctx context.Context, addresses []string, directory string, mustBeCurrent bool,
 ) (*Backup, error) {
@@ -55,7 +55,8 @@ func (r Receiver) WriteBackup(
 	}
 	var failures error
 	indexDirectory := r.FS.PathJoin(directory, filesDirectory)
-	for range maxBackupRoundCount {
+	for round := range maxBackupRoundCount {
+		r.AbortsSlowTransfer = round == 0 && len(addresses) > 1
 		var timedOutAddresses []string
 		for _, address := range addresses {
 			createdAt := time.Now().UTC()
@@ -70,7 +71,7 @@ func (r Receiver) WriteBackup(
 			if err == nil {
 				return writeManifest(ctx, r.FS, directory, checkpoint, createdAt)
 			}
-			if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			if (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrSlowSource)) && ctx.Err() == nil {
 				timedOutAddresses = append(timedOutAddresses, address)
 			} else if isOpen && ctx.Err() != nil {
 				return nil, fmt.Errorf("the backup in %s is incomplete: %w", directory, err)

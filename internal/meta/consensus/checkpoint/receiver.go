@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,9 @@ type Receiver struct {
 	// CallTimeout, unless zero, limits each call to the member that provides a checkpoint. A member
 	// whose disk hangs keeps its connections alive, so no other error would end the call.
 	CallTimeout time.Duration
+	// AbortsSlowTransfer enables ErrSlowSource, if CallTimeout is set. A caller clears it for its later
+	// attempts, because every member may be slow.
+	AbortsSlowTransfer bool
 }
 
 func (r Receiver) applyCallTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -81,6 +85,11 @@ func getIDPath(directory string) string { return directory + ".id" }
 
 // download copies and verifies checkpoint, and lets the member delete it.
 func (r Receiver) download(ctx context.Context, address string, checkpoint *wire.Checkpoint, directory string) error {
+	var receivedBytes atomic.Int64
+	copyCtx, stopCopy := context.WithCancelCause(ctx)
+	if r.AbortsSlowTransfer && r.CallTimeout != 0 {
+		go func() { stopCopy(r.monitorSource(copyCtx, address, &receivedBytes)) }()
+	}
 	read := func(ctx context.Context, name string, offset int64, length int) (*buffer.Buffer, error) {
 		ctx, cancel := r.applyCallTimeout(ctx)
 		defer cancel()
@@ -88,6 +97,7 @@ func (r Receiver) download(ctx context.Context, address string, checkpoint *wire
 		// The bulk lane has several connections, and so is not limited to one core.
 		_, chunk, err := wire.MethodReadCheckpoint.WithLane(rpc.LaneBulk).
 			CallWithPayload(ctx, r.Client, address, request, nil)
+		receivedBytes.Add(int64(chunk.Len()))
 		return chunk, err
 	}
 	markCorrupt := func(ctx context.Context, err error) error {
@@ -96,10 +106,14 @@ func (r Receiver) download(ctx context.Context, address string, checkpoint *wire
 		}
 		return fmt.Errorf("checkpoint of the member at %s: %w: %w", address, errCorruptCopy, err)
 	}
-	err := copyFiles(ctx, newChunkWindow().limitReader(read), checkpoint.Files, r.FS, directory, maxWindowSize,
+	err := copyFiles(copyCtx, newChunkWindow().limitReader(read), checkpoint.Files, r.FS, directory, maxWindowSize,
 		func(ctx context.Context, file wire.CheckpointFile) error {
 			return markCorrupt(ctx, r.Verifier.VerifyFile(ctx, r.FS, r.FS.PathJoin(directory, file.Name)))
 		})
+	stopCopy(nil)
+	if cause := context.Cause(copyCtx); err != nil && errors.Is(cause, ErrSlowSource) && !errors.Is(err, errCorruptCopy) {
+		return cause
+	}
 	if err == nil {
 		err = markCorrupt(ctx, r.Verifier.VerifyPosition(r.FS, directory, checkpoint.Position.Index))
 	}

@@ -80,6 +80,14 @@ func (s *snapshotSource) recordFailure(now int, cause error) {
 	s.failureCount = (s.failureCount + 1) % (2 * maxSourceFailureCount)
 }
 
+// ChangeSnapshotSource makes the next transfer use the leader if the last one used a follower, and the reverse.
+func (c *Core) ChangeSnapshotSource() {
+	source := &c.snapshot.source
+	if source.failureCount = 0; source.isFollower {
+		source.failureCount = maxSourceFailureCount
+	}
+}
+
 // isConfirmedBy reports whether staged may be installed on offer. The follower's disk may have been
 // replaced by another group's, or by a forked one, since its last report to the leader (invariant I10).
 func (s *snapshotSource) isConfirmedBy(offer wire.SnapshotOffer, staged Record) bool {
