@@ -9,6 +9,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
@@ -179,12 +180,34 @@ func (c *memberConfirmCommand) Run(ctx context.Context) error {
 
 type memberVerifyCommand struct{ adminFlags }
 
+var errNoMajorityChecksum = errors.New("no majority has the same index, so the group has stopped answering")
+
+// waitForDispute returns errNoMajorityChecksum once member reports that for the checksum at index, or else the
+// error of ctx. It calls member directly, because such a group has no leader that lists the members.
+func waitForDispute(ctx context.Context, transport *rpc.Client, member model.Member, index model.LogIndex) error {
+	for {
+		report, err := wire.MethodRaftProbe.Call(ctx, transport, member.Address, &wire.MemberReport{})
+		if err == nil && report.DiffersFromMajority && report.DisputedIndex >= uint64(index) &&
+			report.DisputedIndex > report.MajorityChecksum.Index {
+			return fmt.Errorf("the index of %s differs from the other members': %w", member.Name, errNoMajorityChecksum)
+		}
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+}
+
 func (c *memberVerifyCommand) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	var index *model.LogIndex
-	members, err := c.runMemberAction(ctx, func(client *metaclient.Client, _ []wire.MemberStatus) (err error) {
+	members, err := c.runMemberAction(ctx, func(client *metaclient.Client, members []wire.MemberStatus) (err error) {
 		index, err = metaclient.CallLeader(ctx, client, wire.MethodRequestChecksum, &rpc.Empty{})
 		if err != nil {
 			return err
+		}
+		for _, member := range members {
+			go func() { cancel(waitForDispute(ctx, client.GetTransport(), member.Member, *index)) }()
 		}
 		return waitForMembers(ctx, client, "reading the index",
 			func(members []wire.MemberStatus) (pending []string, _ error) {
@@ -198,6 +221,9 @@ func (c *memberVerifyCommand) Run(ctx context.Context) error {
 				return pending, nil
 			})
 	})
+	if cause := context.Cause(ctx); errors.Is(cause, errNoMajorityChecksum) {
+		return cause
+	}
 	for _, member := range members {
 		if member.IsCorrupt {
 			err = errors.Join(err, fmt.Errorf("the index of %s is corrupt; its log names the file", member.Name))

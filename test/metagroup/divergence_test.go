@@ -23,16 +23,38 @@ func TestEquallyDivergedMembersAnswerNoClientUntilAnOperatorDecides(t *testing.T
 	cluster := startForkCluster(t, 3)
 	bucket := cluster.CreateBucket("photos")
 	bucket.PutRandomObject("photo", 100)
+	createUnloggedBuckets(t, cluster, "unlogged", "unlogged")
+	require.Contains(t, cluster.TryRun("member", "verify").Stderr, "the index of meta-3 differs")
+
+	harness.WaitUntil(t, func() error {
+		if result := cluster.TryRun("status"); !strings.Contains(result.Stdout+result.Stderr, "member remove meta-3") {
+			return errors.New(result.Stdout + result.Stderr)
+		}
+		return nil
+	})
+	err := bucket.DeleteObject(t.Context(), "photo")
+	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
+	requireUnavailable(t, bucket, "photo")
+
+	cluster.Run("member", "remove", "meta-3")
+	cluster.WaitForReadiness("gateway-1")
+	_, err = bucket.GetObject(t.Context(), "photo")
+	require.NoError(t, err)
+}
+
+// createUnloggedBuckets adds one of bucketNames to the index of meta-1, and the other to that of meta-2.
+func createUnloggedBuckets(t *testing.T, cluster *harness.Cluster, bucketNames ...string) {
 	state, err := cluster.ConnectMetadata().RefreshState(t.Context())
 	require.NoError(t, err)
 	cluster.Run("member", "verify")
-	unlogged := model.Proposal{Index: state.Index, Data: codec.Marshal(indexcmd.Batch{
-		Version: indexcmd.BatchVersion, Cluster: state.Cluster, Lineage: state.Lineage, Session: 1, Sequence: 1,
-		Generation: state.Generation + 1000, KnownIndex: state.Index, Time: time.Now().Add(time.Hour).UnixMilli(),
-		Commands: []indexcmd.Command{{CreateBucket: &model.Bucket{Name: "unlogged"}}},
-	})}
+	createdAt := time.Now().Add(time.Hour).UnixMilli()
 	cluster.Terminate("meta-1", "meta-2")
-	for _, name := range []string{"meta-1", "meta-2"} {
+	for position, name := range []string{"meta-1", "meta-2"} {
+		unlogged := model.Proposal{Index: state.Index, Data: codec.Marshal(indexcmd.Batch{
+			Version: indexcmd.BatchVersion, Cluster: state.Cluster, Lineage: state.Lineage, Session: 1, Sequence: 1,
+			Generation: state.Generation + 1000, KnownIndex: state.Index, Time: createdAt,
+			Commands: []indexcmd.Command{{CreateBucket: &model.Bucket{Name: bucketNames[position]}}},
+		})}
 		stored, err := index.Open(index.Config{
 			Directory: filepath.Join(cluster.Dev.GetNodeDirectory(name), "index"), CacheBytes: 64 << 20,
 			Logger: slog.New(slog.DiscardHandler),
@@ -45,20 +67,12 @@ func TestEquallyDivergedMembersAnswerNoClientUntilAnOperatorDecides(t *testing.T
 	}
 	cluster.Start("meta-1", "meta-2")
 	cluster.WaitForReadiness(cluster.ListNames(harness.RoleMeta)...)
-	require.Contains(t, cluster.TryRun("member", "verify").Stderr, "the index of meta-3 differs")
+}
 
-	harness.WaitUntil(t, func() error {
-		if result := cluster.TryRun("status"); !strings.Contains(result.Stdout+result.Stderr, "member remove meta-3") {
-			return errors.New(result.Stdout + result.Stderr)
-		}
-		return nil
-	})
-	err = bucket.DeleteObject(t.Context(), "photo")
-	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
-	requireUnavailable(t, bucket, "photo")
-
-	cluster.Run("member", "remove", "meta-3")
-	cluster.WaitForReadiness("gateway-1")
-	_, err = bucket.GetObject(t.Context(), "photo")
-	require.NoError(t, err)
+func TestVerifyFailsIfAllIndexesDiffer(t *testing.T) {
+	cluster := startForkCluster(t, 3)
+	createUnloggedBuckets(t, cluster, "first", "second")
+	result := cluster.TryRun("member", "verify")
+	require.NotZero(t, result.ExitCode)
+	require.Regexp(t, "the index of meta-. differs from the other members'", result.Stderr)
 }
