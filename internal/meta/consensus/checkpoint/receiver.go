@@ -111,7 +111,8 @@ func (r Receiver) download(ctx context.Context, address string, checkpoint *wire
 			return markCorrupt(ctx, r.Verifier.VerifyFile(ctx, r.FS, r.FS.PathJoin(directory, file.Name)))
 		})
 	stopCopy(nil)
-	if cause := context.Cause(copyCtx); err != nil && errors.Is(cause, ErrSlowSource) && !errors.Is(err, errCorruptCopy) {
+	cause := context.Cause(copyCtx)
+	if err != nil && errors.Is(cause, ErrSlowSource) && !errors.Is(err, errCorruptCopy) {
 		return cause
 	}
 	if err == nil {
