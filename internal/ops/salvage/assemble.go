@@ -73,8 +73,10 @@ type upload struct {
 	isReencrypted bool
 	// reencryptions has the last descriptor of each re-encryption for which the upload stands, its own included.
 	reencryptions []*seal.Descriptor
-	// lacksCopies is the result of salvager.lacksCopies.
-	lacksCopies bool
+	// insufficientCopies is the result of salvager.listCopyNames if salvager.lacksCopies is true.
+	insufficientCopies []string
+	// hasIndexedRecordOfKey means that the index has, or has deleted, a blob of the key. It is set only for format 1.
+	hasIndexedRecordOfKey bool
 	// hasLostSibling keeps a fragment that the index still has, since that upload cannot be completed any more.
 	hasLostSibling bool
 	// matchedVersions are those for which repeatReencryption has been called with this upload.
@@ -149,7 +151,11 @@ func listLostUploads(pieces []*piece, lineage model.Lineage) []*upload {
 	})
 	markSupersededUploads(uploads)
 	hasFragments := slices.ContainsFunc(uploads, func(u *upload) bool { return u.position != "" })
-	return slices.DeleteFunc(append(assembleUnsealed(unsealed, hasFragments), uploads...), func(u *upload) bool {
+	unsealedUploads := assembleUnsealed(unsealed, hasFragments)
+	for _, found := range unsealedUploads {
+		found.hasIndexedRecordOfKey = slices.ContainsFunc(pieces, (*piece).isIndexed)
+	}
+	return slices.DeleteFunc(append(unsealedUploads, uploads...), func(u *upload) bool {
 		return !u.hasLostSibling && !hasLostPiece(u.pieces, lineage)
 	})
 }
@@ -167,7 +173,7 @@ func assembleUploads(pieces []*piece, lineage model.Lineage, hasEqualContent fun
 			distinct = append(distinct, found)
 		} else if found.isDropped() && (!distinct[last].isDropped() || found.isStoredAfter(distinct[last])) {
 			distinct[last] = found
-		} else if !distinct[last].isDropped() && found.countCopies() > distinct[last].countCopies() {
+		} else if !distinct[last].isDropped() && found.countOriginalCopies() > distinct[last].countOriginalCopies() {
 			distinct[last] = found // The other one is being collected.
 		}
 	}

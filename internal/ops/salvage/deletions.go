@@ -49,16 +49,21 @@ const maxRequestAge = 15 * time.Minute
 // their times from those clocks, while a version or a mutation can have a later one from a fast gateway.
 const maxClockStep = 2 * time.Second
 
+// findRestorePoint returns the point of the restore that has lost found.
+func (s *salvager) findRestorePoint(found *upload) indexquery.RestorePoint {
+	return s.history.GetChain(s.interruptedRestoreCount).FindPoint(time.UnixMicro(found.writtenAt))
+}
+
 // mayUndoChange reports whether found could undo a change that the backup has (invariant I6). An upload that
 // began before the backup, and that the backup lacks, was either in flight or has failed. The disks do not show
 // when its client gave up, so any recent change to its key or bucket may have followed that.
 // After a fork, the backup is the index of the branch that was kept. An adoption has no restore point.
 func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName, key string) (bool, error) {
 	if found.last == nil {
-		return false, nil
+		return s.mayUnsealedUploadUndoChange(ctx, found, bucketName, key)
 	}
 	arrivedAt := time.UnixMicro(found.writtenAt).UnixMilli() - found.last.RequestAge
-	point := s.history.GetChain(s.interruptedRestoreCount).FindPoint(time.UnixMicro(found.writtenAt))
+	point := s.findRestorePoint(found)
 	if s.isPartlyCollected(found, point) {
 		return true, nil
 	}
@@ -103,8 +108,13 @@ func (s *salvager) isPartlyCollected(found *upload, point indexquery.RestorePoin
 // stored on all owners, or was collected, along with any record of its failure, except from disks that were down.
 // One missing copy shows nothing: it may be corrupt.
 func (s *salvager) lacksCopies(found *upload) bool {
-	return found.last != nil && !found.isDropped() && !found.isReencrypted && found.last.ResealedVersion == 0 &&
-		found.countCopies() < s.placementMap.GetReplicaCount()-max(1, s.unsearchedCount+s.unknownDiskCount)
+	return found.position == "" && !found.isDropped() && !found.isReencrypted &&
+		(found.last == nil || found.last.ResealedVersion == 0) && found.countCopies() < s.getMinCopyCount()
+}
+
+// getMinCopyCount returns the fewest copies of an acknowledged upload that the searched disks are expected to hold.
+func (s *salvager) getMinCopyCount() int {
+	return s.placementMap.GetReplicaCount()-max(1, s.unsearchedCount+s.unknownDiskCount)
 }
 
 // precedesRecentChanges reports whether RestoredChangeQuery may lack a change that followed found. The index

@@ -154,9 +154,6 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 		if u.last.MatchPromotedAt != 0 {
 			addHeader(promotedAtHeader, time.UnixMilli(u.last.MatchPromotedAt).UTC().Format(time.RFC3339Nano))
 		}
-		if u.lacksCopies {
-			addHeader(incompleteHeader, "true")
-		}
 		if u.failure != "" {
 			addHeader(failureHeader, string(u.failure))
 		} else if u.last.RecordsFailure {
@@ -170,6 +167,9 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 	}
 	if u.overdueTime > 0 {
 		addHeader(overdueHeader, u.overdueTime.String())
+	}
+	if len(u.insufficientCopies) > 0 {
+		addHeader(incompleteHeader, strings.Join(u.insufficientCopies, " "))
 	}
 	if u.isSuperseded {
 		addHeader(supersededHeader, "true")

@@ -316,12 +316,15 @@ func (s *salvager) salvageUpload(ctx context.Context, found *upload, bucket, key
 		if s.Writer != nil {
 			err = s.writeUpload(ctx, found, bucket, key, salvagedVersions)
 		}
-		if code := model.CodeOf(err); code == model.CodePreconditionFailed || code == model.CodeNoSuchKey {
-			return s.salvageUpload(ctx, found, bucket, key) // Another run has changed the key since it was read.
-		}
-		if isWritten = s.Writer != nil && err == nil; !isWritten {
-			s.recordFailure(bucket, key, err)
-		}
+		isWritten = s.Writer != nil && err == nil
+	} else {
+		err = s.recountCopies(ctx, found, name, salvagedVersions)
+	}
+	if code := model.CodeOf(err); code == model.CodePreconditionFailed || code == model.CodeNoSuchKey {
+		return s.salvageUpload(ctx, found, bucket, key) // Another run has changed the key since it was read.
+	}
+	if err != nil || (!wasSalvaged && !isWritten) {
+		s.recordFailure(bucket, key, err)
 	}
 	s.recordUpload(found, destinationBucket, isWritten)
 	if s.Writer == nil || (!wasSalvaged && !isWritten) {
@@ -411,7 +414,9 @@ func (s *salvager) writeUpload(
 			return err
 		}
 	}
-	found.lacksCopies = s.lacksCopies(found)
+	if s.lacksCopies(found) {
+		found.insufficientCopies = s.listCopyNames(found)
+	}
 	version := found.buildVersion(destination.ID, bucketName, destinationKey)
 	if found.isDropped() {
 		markDroppedVersion(&version.Attributes, found.formatDropID(s.report.Lineage))
