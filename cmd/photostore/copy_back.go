@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -28,6 +30,11 @@ var outcomeDescriptions = []struct {
 	{salvage.OutcomeFailed, "stay, because their clients got an error"},
 	{salvage.OutcomeIncomplete, "stay, because so few disks hold them that they may have failed or been deleted"},
 	{salvage.OutcomeChanged, "stay, because their keys have been written since the restore"},
+}
+
+var ambiguityDescriptions = map[salvage.Ambiguity]string{
+	salvage.AmbiguityConcurrent: "the disks do not record the order of overlapping uploads",
+	salvage.AmbiguityUnverified: "the disks do not record whether the last upload was refused",
 }
 
 type copyBackCommand struct {
@@ -83,6 +90,14 @@ func runCopyBack(
 		_, err := fmt.Fprintf(listing, "%s\t%s\n", outcome, formatObjectName(name.Bucket, name.Key))
 		return err
 	}
+	options.OnAmbiguity = func(name salvage.ObjectName, ambiguity salvage.Ambiguity) error {
+		output := listing
+		if !options.IsDryRun {
+			output = io.MultiWriter(listing, os.Stderr) // No later run can name the key.
+		}
+		_, err := fmt.Fprintf(output, "%s\t%s\n", ambiguity, formatObjectName(name.Bucket, name.Key))
+		return err
+	}
 	return salvage.CopyBack(ctx, client, options)
 }
 
@@ -101,6 +116,11 @@ func writeCopyBackReport(output io.Writer, report *salvage.CopyBackReport) {
 			fmt.Fprintf(output, "%d salvaged uploads %s.\n", count, entry.text)
 			needsReview = entry.outcome != salvage.OutcomeCopied
 		}
+	}
+	for _, ambiguity := range slices.Sorted(maps.Keys(report.AmbiguousKeyCounts)) {
+		fmt.Fprintf(output, "%d keys, listed as `%s`, may get the wrong current version: %s.\n"+
+			"Check them. The alternative is the previous version, or is kept in replaced-BUCKET.\n",
+			report.AmbiguousKeyCounts[ambiguity], ambiguity, ambiguityDescriptions[ambiguity])
 	}
 	if report.PublishedCount > 0 {
 		fmt.Fprintf(output, "%d objects get their public ACL back.\n", report.PublishedCount)

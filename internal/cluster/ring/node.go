@@ -98,6 +98,9 @@ type Node struct {
 	IncarnationSince model.Epoch `cbor:"14,keyasint,omitempty"`
 	// WasRetiring means that the node was retiring or retired when it was replaced. It is never set before format 4.
 	WasRetiring bool `cbor:"15,keyasint,omitempty"`
+	// WasRemovedBeforeBackup means that the node was retired or replaced in the last backup that was restored. It is
+	// never set before format 4.
+	WasRemovedBeforeBackup bool `cbor:"16,keyasint,omitempty"`
 }
 
 // CanStore reports whether a write to the node is expected to succeed.

@@ -17,6 +17,19 @@ func (m *Map) RevokeAllConfirmations(format model.Format) *Map {
 	return next.Map
 }
 
+// IsRemoved reports whether the node is retired or replaced, so that it receives no new blob.
+func (n *Node) IsRemoved() bool { return n.State == NodeRetired || n.State == NodeReplaced }
+
+// MarkRemovedNodes returns the map with Node.WasRemovedBeforeBackup updated. isBackup is false for the map of a
+// forked log, whose other branches may have had other nodes.
+func (m *Map) MarkRemovedNodes(isBackup bool) *Map {
+	next := newMapBuilder(m, m.GetEpoch()+1)
+	for node := range m.Nodes() {
+		next.editNode(node).WasRemovedBeforeBackup = isBackup && node.IsRemoved()
+	}
+	return next.Map
+}
+
 // ListOtherNodes returns the running nodes that are not holders of the partition, newest first. Any of them
 // may have the blobs: an old disk that has returned, or after a restore a node that joined after the backup.
 func (m *Map) ListOtherNodes(partition *Partition) []*Node {

@@ -18,8 +18,6 @@ const (
 	fragmentBucketPrefix = "fragments-"
 	replacedBucketPrefix = "replaced-"
 	maxBucketNameSize    = 63
-	// replacedRetentionDays is how long the operator has to find an upload that should not have been copied back.
-	replacedRetentionDays = 30
 	// bucketCreator marks the buckets that salvage may write to. No access key has this ID.
 	bucketCreator = "photostore salvage"
 )
@@ -39,14 +37,7 @@ func formatBucketName(prefix, bucket string) string {
 
 // buildSalvageBucket returns the template for a name from formatBucketName.
 func buildSalvageBucket(name string) model.Bucket {
-	bucket := model.Bucket{Name: name, Versioning: model.VersioningEnabled}
-	if strings.HasPrefix(name, replacedBucketPrefix) {
-		bucket.Lifecycle = []model.LifecycleRule{
-			{IsEnabled: true, ExpirationDays: replacedRetentionDays, NoncurrentDays: replacedRetentionDays},
-			{IsEnabled: true, ExpiresDeleteMarkers: true},
-		}
-	}
-	return bucket
+	return model.Bucket{Name: name, Versioning: model.VersioningEnabled}
 }
 
 // bucketCache reads each bucket once in a run. It is safe for concurrent use.
@@ -105,6 +96,20 @@ func (c *bucketCache) ensureOwnBucket(ctx context.Context, template model.Bucket
 	default:
 		return bucket, nil
 	}
+}
+
+// removeImplicitExpiry removes the lifecycle rules with which release 0.3.0 created a bucket of replaced objects.
+// Rules that a client has set have a document, and stay.
+func (c *bucketCache) removeImplicitExpiry(ctx context.Context, bucket *model.Bucket) error {
+	if len(bucket.Lifecycle) == 0 || len(bucket.Documents[model.DocumentLifecycle]) > 0 {
+		return nil
+	}
+	_, err := c.index.Commit(ctx,
+		indexcmd.Command{UpdateBucket: &indexcmd.UpdateBucket{Bucket: bucket.ID, SetLifecycle: true}})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.buckets, bucket.Name)
+	return err
 }
 
 // listVersions returns the manifests of all versions of a key, whose bucket need not exist.

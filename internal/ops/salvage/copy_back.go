@@ -43,11 +43,15 @@ type CopyBackOptions struct {
 	// OnUpload receives the outcome of each upload before it leaves the salvage bucket, so an interrupted run
 	// omits none that the next one does not see. Its error ends the run. It is not called concurrently.
 	OnUpload func(ObjectName, Outcome) error
+	// OnAmbiguity is called like OnUpload, for each key whose new current version may be the wrong one.
+	OnAmbiguity func(ObjectName, Ambiguity) error
 }
 
 // CopyBackReport is the outcome of CopyBack.
 type CopyBackReport struct {
 	UploadCounts map[Outcome]int64 `json:"uploads"`
+	// AmbiguousKeyCounts counts the calls of CopyBackOptions.OnAmbiguity.
+	AmbiguousKeyCounts map[Ambiguity]int64 `json:"ambiguous_keys"`
 	// PublishedCount counts the confirmed keys that an earlier run had copied back as private.
 	PublishedCount int64 `json:"published"`
 	// CreatedBuckets are the original buckets that the index lacked. They are private and versioned.
@@ -84,7 +88,9 @@ func CopyBack(ctx context.Context, index *metaclient.Client, options CopyBackOpt
 	}
 	c := &copier{
 		CopyBackOptions: options, index: index, buckets: newBucketCache(index),
-		report: CopyBackReport{UploadCounts: map[Outcome]int64{}, CreatedBuckets: []string{}},
+		report: CopyBackReport{
+			UploadCounts: map[Outcome]int64{}, AmbiguousKeyCounts: map[Ambiguity]int64{}, CreatedBuckets: []string{},
+		},
 	}
 	settings, _, err := index.Query(ctx, indexquery.Query{Settings: true})
 	if err != nil {
@@ -151,8 +157,9 @@ func (c *copier) copyKey(ctx context.Context, source *model.Bucket, key string) 
 		return err
 	}
 	steps := planCopies(uploads, target)
+	ambiguity := findAmbiguity(uploads, target, steps)
 	if c.IsDryRun {
-		return c.reportSteps(name, bucket, steps)
+		return c.reportSteps(name, bucket, steps, ambiguity)
 	}
 	if bucket.ID == 0 && slices.ContainsFunc(steps, func(step copyStep) bool { return step.needsLink }) {
 		if err := c.recreateBucket(ctx, bucket); err != nil {
@@ -171,7 +178,7 @@ func (c *copier) copyKey(ctx context.Context, source *model.Bucket, key string) 
 			}
 		}
 	}
-	if err := c.reportSteps(name, bucket, steps); err != nil {
+	if err := c.reportSteps(name, bucket, steps, ambiguity); err != nil {
 		return err
 	}
 	return c.removeCopiedUploads(ctx, source, name, uploads, steps, receipts)
@@ -200,7 +207,7 @@ func (c *copier) recreateBucket(ctx context.Context, template *model.Bucket) err
 	return writeReceipts(ctx, c.buckets, []string{formatReceiptKey(recreatedPrefix, template.Name, "", "")})
 }
 
-func (c *copier) reportSteps(name ObjectName, bucket *model.Bucket, steps []copyStep) error {
+func (c *copier) reportSteps(name ObjectName, bucket *model.Bucket, steps []copyStep, ambiguity Ambiguity) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isRecreated := bucket.Creator == recreatedBucketCreator || bucket.Creator == confirmedBucketCreator
@@ -214,7 +221,11 @@ func (c *copier) reportSteps(name ObjectName, bucket *model.Bucket, steps []copy
 			return err
 		}
 	}
-	return nil
+	if ambiguity == "" {
+		return nil
+	}
+	c.report.AmbiguousKeyCounts[ambiguity]++
+	return c.OnAmbiguity(name, ambiguity)
 }
 
 // readTarget returns a bucket without an ID, the template for its creation, if the index lacks it.
@@ -326,6 +337,9 @@ func (c *copier) keepReplacedVersion(
 ) error {
 	archiveName := formatBucketName(replacedBucketPrefix, bucket.Name)
 	archive, err := c.buckets.ensureOwnBucket(ctx, buildSalvageBucket(archiveName))
+	if err == nil {
+		err = c.buckets.removeImplicitExpiry(ctx, archive)
+	}
 	if err != nil {
 		return err
 	}

@@ -114,7 +114,7 @@ func (s *salvager) lacksCopies(found *upload) bool {
 
 // getMinCopyCount returns the fewest copies of an acknowledged upload that the searched disks are expected to hold.
 func (s *salvager) getMinCopyCount() int {
-	return s.placementMap.GetReplicaCount()-max(1, s.unsearchedCount+s.unknownDiskCount)
+	return s.placementMap.GetReplicaCount() - max(1, s.unsearchedCount+s.unknownDiskCount)
 }
 
 // precedesRecentChanges reports whether RestoredChangeQuery may lack a change that followed found. The index

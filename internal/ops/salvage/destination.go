@@ -21,6 +21,7 @@ const (
 	bucketHeader      = metadataPrefix + "bucket"
 	writtenAtHeader   = metadataPrefix + "written-at"
 	overdueHeader     = metadataPrefix + "overdue"
+	requestAgeHeader  = metadataPrefix + "request-age"
 	etagHeader        = metadataPrefix + "etag"
 	uploadHeader      = metadataPrefix + "upload"
 	ifMatchHeader     = metadataPrefix + "if-match"
@@ -141,6 +142,9 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 		}
 		if summary.Attributes.IsPublic {
 			addHeader(aclHeader, publicACL)
+		}
+		if u.last.RequestAge > 0 {
+			addHeader(requestAgeHeader, (time.Duration(u.last.RequestAge) * time.Millisecond).String())
 		}
 		if u.last.IfMatch != "" {
 			addHeader(ifMatchHeader, u.last.IfMatch)

@@ -24,3 +24,28 @@ func TestKnownBugFailedUploadOnTwoStaleDisksLooksComplete(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+// checkFirstUploadIsCurrent salvages and copies back one upload for each of two descriptors, in that order.
+func checkFirstUploadIsCurrent(descriptors [2]seal.Descriptor) error {
+	var uploads []*model.Object
+	for index, descriptor := range descriptors {
+		descriptor.Transfer, descriptor.WrittenAt, descriptor.Summary = uint64(index), int64(1+index), &model.Object{}
+		version := newObject(&descriptor, []*piece{{records: []record{{}}}}).buildVersion(1, "photos", "photo")
+		uploads = append(uploads, &model.Object{Version: lastRestoredID + 1, Attributes: version.Attributes})
+	}
+	if steps := planCopies(uploads, targetKey{lastRestoredID: lastRestoredID}); steps[1].needsLink {
+		return errors.New("the second upload becomes current")
+	}
+	return nil
+}
+
+// Both PUTs had If-None-Match, and the second got 412. Release 0.2.0 records neither fact.
+func TestKnownBugRefusedUploadOfAnOldReleaseBecomesCurrent(t *testing.T) {
+	knownbug.ExpectFailure(t, checkFirstUploadIsCurrent([2]seal.Descriptor{}))
+}
+
+// The upload whose blob was written first was committed last.
+func TestKnownBugRestoreSwapsConcurrentUploads(t *testing.T) {
+	knownbug.ExpectFailure(t,
+		checkFirstUploadIsCurrent([2]seal.Descriptor{{RecordsFailure: true}, {RecordsFailure: true}}))
+}

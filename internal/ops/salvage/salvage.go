@@ -122,7 +122,7 @@ type salvager struct {
 	reachableNodes map[model.NodeID]*ring.Node
 	// replacedDiskCount counts the replaced nodes that were not searched.
 	replacedDiskCount int
-	// unsearchedCount counts the nodes in any state that were not searched.
+	// unsearchedCount counts the nodes that were not searched, and that may have stored blobs since the backup.
 	unsearchedCount int
 	// unknownDiskCount is the result of countUnknownDisks.
 	unknownDiskCount int

@@ -54,7 +54,9 @@ func (s *salvager) visitNodes(visit func(*ring.Node) error) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			delete(s.reachableNodes, node.ID)
-			s.unsearchedCount++
+			if !node.IsRemoved() || !node.WasRemovedBeforeBackup {
+				s.unsearchedCount++
+			}
 			if node.State == ring.NodeReplaced {
 				s.replacedDiskCount++
 			} else if node.State != ring.NodeRetired {

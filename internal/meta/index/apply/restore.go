@@ -39,6 +39,9 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 	// A blob that has moved since the backup is unreadable until background work has copied it.
 	t.Settings.BackgroundPaused = false
 	if t.PlacementMap != nil {
+		if t.Format >= model.Format4 && t.Settings.InterruptedRestoreCount == 0 {
+			t.storeMap(t.PlacementMap.MarkRemovedNodes(kind != model.RestoreUnknown))
+		}
 		t.storeMap(t.PlacementMap.RevokeAllConfirmations(t.Format))
 	}
 	// The floor passes every blob of the backup, which IsFromBackup relies on.
