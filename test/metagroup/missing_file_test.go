@@ -4,8 +4,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
 )
 
 func TestMemberWithTruncatedOrMissingFileHealsAtStart(t *testing.T) {
@@ -33,4 +36,45 @@ func TestMemberWithTruncatedOrMissingFileHealsAtStart(t *testing.T) {
 		cluster.Run("member", "verify")
 		bucket.RequireObjects(objects)
 	}
+}
+
+func removeMemberFile(t *testing.T, cluster *harness.Cluster, name, pattern string) {
+	paths, err := filepath.Glob(filepath.Join(cluster.Dev.GetNodeDirectory(name), pattern))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	require.NoError(t, os.Remove(paths[0]))
+}
+
+func TestMemberWithoutFormatMarkerHealsBeforeItsFirstFlush(t *testing.T) {
+	t.Parallel()
+	for name, directory := range map[string]string{"index": "index/*", "log": "raft/log"} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t)
+			bucket := cluster.CreateBucket("photos")
+			objects := bucket.PutRandomObjects("photo-", 20, 100)
+			cluster.Kill("meta-1")
+			removeMemberFile(t, cluster, "meta-1", directory+"/marker.format-version.*")
+			cluster.Start("meta-1")
+			cluster.WaitForReadiness("meta-1")
+			cluster.Run("member", "verify")
+			bucket.RequireObjects(objects)
+		})
+	}
+}
+
+func TestMemberWithCorruptLogWaitsForALateElection(t *testing.T) {
+	cluster := startCluster(t)
+	bucket := cluster.CreateBucket("photos")
+	objects := bucket.PutRandomObjects("photo-", 20, 100)
+	for _, name := range cluster.ListNames(harness.RoleMeta) {
+		cluster.Kill(name)
+	}
+	removeMemberFile(t, cluster, "meta-1", "raft/log/marker.manifest.*")
+	cluster.Start("meta-1")
+	time.Sleep(4 * time.Second) // This exceeds metanode.leaderProbeTimeout.
+	cluster.Start("meta-2")
+	cluster.Start("meta-3")
+	cluster.WaitForReadiness("meta-1")
+	cluster.Run("member", "verify")
+	bucket.RequireObjects(objects)
 }

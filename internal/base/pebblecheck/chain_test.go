@@ -233,3 +233,15 @@ func TestSystemErrorIsNotCorruption(t *testing.T) {
 		require.False(t, pebble.IsCorruptionError(err), "%v", err)
 	}
 }
+
+func TestMissingFormatMarkerBeforeTheFirstFlushIsCorruption(t *testing.T) {
+	disk := vfs.NewMem()
+	database, err := openTestDatabase(t, disk)
+	require.NoError(t, err)
+	database.addRows(t, 1, 10, pebble.Sync)
+	require.NoError(t, database.Close())
+	require.Empty(t, listFiles(t, disk, ".sst"))
+	require.NoError(t, disk.Remove(listFiles(t, disk, "marker.format-version.")[0]))
+	_, err = openTestDatabase(t, disk)
+	require.True(t, pebble.IsCorruptionError(err), "%v", err)
+}

@@ -41,8 +41,13 @@ func CheckFiles(fileSystem vfs.FS, directory string) (err error) {
 		return err
 	}
 	nextSequence, err := readNextSequence(fileSystem, directory, lock)
+	manifestSequence := nextSequence
 	for i := 0; i < len(logs) && err == nil; i++ {
 		nextSequence, err = scanLog(logs[i], nextSequence)
+	}
+	// Pebble syncs this marker before the first write. readNextSequence requires it only if there is a table.
+	if err == nil && description.FormatMajorVersion == pebble.FormatDefault && nextSequence > manifestSequence {
+		err = errors.New("the file marker.format-version.* is missing")
 	}
 	// Pebble has no error value for a table of the wrong size, and several others for a missing file.
 	if _, isSystemError := errors.AsType[syscall.Errno](err); err == nil ||

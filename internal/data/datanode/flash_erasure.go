@@ -60,6 +60,9 @@ func (f formerFlash) eraseDirectories() error {
 	}
 	err = json.Unmarshal(content, &listed)
 	isDamaged := err != nil
+	if isDamaged {
+		err = fmt.Errorf("%s is damaged; empty any former --flash-dir of this node by hand: %w", f.listPath, err)
+	}
 	for _, directory := range listed {
 		if directory == f.currentDirectory {
 			continue

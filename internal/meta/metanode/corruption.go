@@ -15,6 +15,7 @@ import (
 
 	"photostore/internal/base/pebblecheck"
 	"photostore/internal/base/pebblelog"
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
@@ -24,22 +25,27 @@ import (
 const (
 	// leaderProbeTimeout bounds the wait for a leader's probe, and for its list of the members.
 	leaderProbeTimeout = 3 * time.Second
+	majorityRetryDelay = time.Second
 	// discardedName holds the corrupt files until they are removed, so that no start finds half of a database.
 	discardedName = ".discarded"
 )
 
 // discardCorruptState empties the directory if it is known to hold a corrupt file, and the intact members
 // are a majority. Opening that state could end this process too, before a leader has told it to discard it.
-// Without such a majority the state stays, and the node starts on it.
+// Without such a majority the state stays. The node starts on it, or waits for the majority if it cannot be opened.
 func discardCorruptState(ctx context.Context, config *Config) error {
 	discardedDirectory := filepath.Join(config.Directory, discardedName)
 	if err := os.RemoveAll(discardedDirectory); err != nil {
 		return err
 	}
-	if !detectCorruption(config) {
+	isMarked, filesErr := detectCorruption(config)
+	if filesErr != nil {
+		if err := waitForIntactMajority(ctx, config, filesErr); err != nil {
+			return err
+		}
+	} else if !isMarked {
 		return nil
-	}
-	if err := checkIntactMajority(ctx, config); err != nil {
+	} else if err := checkIntactMajority(ctx, config); err != nil {
 		config.Logger.Error("a file of this member is corrupt, but the group cannot spare its state", "cause", err)
 		return nil
 	}
@@ -58,11 +64,11 @@ func discardCorruptState(ctx context.Context, config *Config) error {
 }
 
 // detectCorruption checks the databases' files, and removes the markers that the previous process has left.
-func detectCorruption(config *Config) (isCorrupt bool) {
+func detectCorruption(config *Config) (isMarked bool, filesErr error) {
 	names, _ := fs.Glob(os.DirFS(config.Directory), "index/database-*") // The pattern is valid.
 	for _, name := range append(names, "index", "raft/log") {
 		err := os.Remove(filepath.Join(config.Directory, name, pebblelog.CorruptionMarkerName))
-		isCorrupt = isCorrupt || err == nil
+		isMarked = isMarked || err == nil
 	}
 	// Opening the databases reports every other error.
 	err := errors.Join(
@@ -71,9 +77,25 @@ func detectCorruption(config *Config) (isCorrupt bool) {
 	)
 	if pebble.IsCorruptionError(err) {
 		config.Logger.Error("this member's index is corrupt", "error", err)
-		return true
+		return isMarked, err
 	}
-	return isCorrupt
+	return isMarked, nil
+}
+
+// waitForIntactMajority has no timeout, because neither an election nor the start of the other members has one.
+// It returns filesErr if ctx ends first.
+func waitForIntactMajority(ctx context.Context, config *Config, filesErr error) error {
+	for {
+		err := checkIntactMajority(ctx, config)
+		if err == nil {
+			return nil
+		}
+		config.Logger.Error("waiting for a majority of intact members; restore the index if there will be none",
+			"error", filesErr, "cause", err)
+		if wait.Sleep(ctx, majorityRetryDelay) != nil {
+			return filesErr
+		}
+	}
 }
 
 // checkIntactMajority returns nil if a leader lists this node as a member, and a majority of the voters as intact.
