@@ -200,7 +200,8 @@ func TestDiskNeverJoinsAnotherCluster(t *testing.T) {
 func TestWipedDirectoryIsReportedWhileRunning(t *testing.T) {
 	c, data := newTestCluster(t), []byte("data")
 	c.startNode("")
-	require.NoError(t, os.RemoveAll(c.config.Directory))
+	// The running node can create a file during the removal.
+	c.waitUntil(func() bool { return os.RemoveAll(c.config.Directory) == nil })
 	c.waitUntil(func() bool { return c.getHeartbeat().Report.DiskError != "" })
 	_, err := c.putBlob(c.newPutRequest(data), data)
 	require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
