@@ -4,13 +4,16 @@
 
 | How it shows | Cause | Test |
 |---|---|---|
-| A saturated core refuses up to 3% of the attempts at 90% of its capacity | A backlog of 2 s counts as an overload even while it shrinks, unless a stall explains it | `TestKnownBugSaturatedGateRefusesBelowItsCapacity` |
-| It refuses part of a burst of more than 8,192 requests | The same rule. A regular test covers smaller bursts | `TestKnownBugSaturatedGateRefusesPartOfALargeBurst` |
-| Most of its refusals come after 4 to 8 s | It refuses one request for every 16 answers, and the others wait for the longest time | `TestKnownBugSaturatedGateRefusesAnOverloadLate` |
+| Most of a saturated core's refusals come after 4 to 8 s | It refuses one request for every 16 answers, and the others wait for the longest time | `TestKnownBugSaturatedGateRefusesAnOverloadLate` |
 | A link that queues without loss is not bounded | Loss between nodes is the only signal | `TestKnownBugLinkThatQueuesWithoutLossIsNotBounded` |
 | Slow transfers time out, and new ones get 503, while the spool's disk stalls | A write to the spool has no timeout, and its transfer keeps its memory meanwhile | `TestKnownBugStalledDiskBlocksItsTransfers` |
 
-**No fix was tried.** The first four rules trade refusals against throughput, and a change needs measurements on an idle machine.
+[Refusals of a draining backlog](bug-draining-backlog-refused.md) are fixed.
+
+**Failed attempt at the late refusals.** During an overload, the gate also refused every request that had waited for 2 s. The median refusal then came within 2 s, but
+`TestSaturatedProcessKeepsGoodputAndPacesItsRefusals` failed for all 16 seeds, with 25 to 29 times the early refusals that it allows (17,526 against 677, for example).
+The two requirements conflict: at one refusal for 16 answers, under half of a lasting excess above 12.5% can be refused early.
+The pacing stays, because a refusal costs up to two thirds of an answer and frees its connection for a retry.
 
 **The stalled spool** also explains one failure of `TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed` on a loaded machine: freezing the spool's file system for 11 s
 gave the same 503. The test spools more than its cgroup can cache, so it depended on the disk. Making it wait for free memory before each transfer

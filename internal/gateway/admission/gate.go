@@ -262,7 +262,7 @@ func (g *Gate) chooseQueue(now time.Time) (chosen *queue) {
 }
 
 func (g *Gate) refuseWaiters(key queueKey, checked *queue, now time.Time) {
-	count, drainDeadline := 0, g.createdAt.Add(g.stalls.getDrainDeadline())
+	count, drainDeadline := 0, g.createdAt.Add(g.stalls.predictDrainDeadline(now.Sub(g.createdAt)))
 	for ; checked.shouldRefuseOldest(now, drainDeadline, g.config.IsCPUSaturated()); count++ {
 		checked.recordRefusal(now)
 		g.isOverloaded.Store(true)

@@ -13,6 +13,9 @@ const (
 	MaxWait = 8 * time.Second
 	// overloadInterval without a refusal ends an overload.
 	overloadInterval = 500 * time.Millisecond
+	// resumeTimeout is the age at which a backlog resumes a recent overload. At 1.1 times the capacity, it adds
+	// a tenth of that to the wait.
+	resumeTimeout = 400 * time.Millisecond
 	// admissionsPerRefusal paces the refusals while the CPU is saturated. A refusal costs up to two thirds of the
 	// CPU of a small request, whereas a waiter costs none and keeps its connection from sending another.
 	admissionsPerRefusal = 16
@@ -31,7 +34,8 @@ const (
 // A stall or a burst must cause no refusal, which needs a long queue. An overload must not slow the
 // admitted requests, which needs a short one. Below the capacity no wait grows beyond the stall that
 // caused it, and the backlog drains. An overload therefore shows as a wait of stallTimeout, or as a
-// backlog of that age which no stall explains. The timeout is then Config.TargetDelay, until the refusals stop.
+// backlog of that age which is not draining and which no stall explains. The timeout is then Config.TargetDelay,
+// until the refusals stop.
 //
 // For example, let the capacity be 1,000 requests/s. An election of 0.8 s at 700/s leaves 560 waiters,
 // which are gone after 1.9 s. At 3,000/s the backlog is soon 2 s old, and from then on all that have
@@ -55,6 +59,9 @@ type queue struct {
 	shortAt time.Time
 	// refusalCredit counts the admissions of the present backlog or overload that no refusal has used.
 	refusalCredit int
+	// drainingLength is what would remain of the backlog's peak if it drained by one waiter in stallDrainFactor
+	// admissions. A shorter queue has had arrivals below 95% of the capacity since that peak.
+	drainingLength float64
 }
 
 type waiter struct {
@@ -73,6 +80,18 @@ func (q *queue) isOverloaded(now time.Time) bool { return now.Sub(q.refusedAt) <
 // gates, so a backlog at an earlier one can interrupt the refusals of a later one.
 func (q *queue) mayResumeOverload(now time.Time) bool {
 	return q.units != Requests && now.Sub(q.refusedAt) < MaxWait
+}
+
+// followsOverload reports whether the latest backlog began within stallTimeout of a refusal.
+func (q *queue) followsOverload() bool { return q.shortAt.Sub(q.refusedAt) < stallTimeout }
+
+// getBurstTimeout returns how long a backlog of requests may grow. Random arrivals slightly above the capacity can
+// need no refusal for overloadInterval, so a backlog soon after an overload gets less time.
+func (q *queue) getBurstTimeout() time.Duration {
+	if q.followsOverload() {
+		return resumeTimeout
+	}
+	return stallTimeout
 }
 
 func (q *queue) isLong() bool { return q.waiters.Len() > maxParallelTransfers }
@@ -95,7 +114,7 @@ func (q *queue) shouldRefuseOldest(now, drainDeadline time.Time, isCPUSaturated 
 	}
 	wait, isOverloaded := now.Sub(q.getOldest().queuedAt), q.isOverloaded(now)
 	if wait < q.targetDelay {
-		q.shortAt = now
+		q.shortAt, q.drainingLength = now, 0
 		if !isOverloaded {
 			q.refusalCredit = 0
 		}
@@ -103,8 +122,11 @@ func (q *queue) shouldRefuseOldest(now, drainDeadline time.Time, isCPUSaturated 
 	}
 	var beginsOverload bool
 	if q.units == Requests {
+		length := float64(q.waiters.Len())
+		isDraining := length < q.drainingLength
+		q.drainingLength = max(q.drainingLength, length)
 		// On a saturated CPU, the newest-first order alone can make the oldest wait long.
-		isBacklogOld := now.Sub(q.shortAt) >= stallTimeout && now.After(drainDeadline)
+		isBacklogOld := now.Sub(q.shortAt) >= q.getBurstTimeout() && now.After(drainDeadline) && !isDraining
 		beginsOverload = isBacklogOld || (wait >= stallTimeout && !isCPUSaturated)
 	} else {
 		beginsOverload = q.isLong() && (wait >= stallTimeout || q.mayResumeOverload(now))
@@ -118,6 +140,7 @@ func (q *queue) shouldRefuseOldest(now, drainDeadline time.Time, isCPUSaturated 
 
 func (q *queue) recordAdmission(sequence uint64, weight int64) {
 	q.lastAdmission = sequence
+	q.drainingLength -= 1.0 / stallDrainFactor
 	q.refusalCredit = min(q.refusalCredit+1+int(weight/bytesPerAdmission), maxRefusalCredit)
 	q.heldWeight.Add(weight)
 }
@@ -133,5 +156,8 @@ func (q *queue) precedes(other *queue) bool {
 }
 
 func (q *queue) isUnused(now time.Time) bool {
+	if q.followsOverload() && now.Sub(q.shortAt) < overloadInterval {
+		return false // getBurstTimeout still needs refusedAt.
+	}
 	return q.waiters.Len() == 0 && q.heldWeight.Load() == 0 && !q.isOverloaded(now) && !q.mayResumeOverload(now)
 }

@@ -33,11 +33,23 @@ func (s *stallTracker) recordAdmission(now time.Duration) {
 }
 
 func (s *stallTracker) recordGap(now, gap time.Duration) {
-	// Every backlog may last for stallTimeout. In a gap that long, the gate was idle or has refused its waiters.
-	isStall := gap > stallTimeout/stallDrainFactor && gap < stallTimeout
-	if deadline := now + stallDrainFactor*gap; isStall && deadline > s.getDrainDeadline() {
+	if deadline := computeDrainDeadline(now, gap); deadline > s.getDrainDeadline() {
 		s.drainDeadline.Store(int64(deadline))
 	}
+}
+
+// computeDrainDeadline returns zero unless the gap that ends at now is a stall.
+func computeDrainDeadline(now, gap time.Duration) time.Duration {
+	// A shorter gap drains within stallTimeout. In a longer one, the gate was idle or has refused its waiters.
+	if gap > stallTimeout/stallDrainFactor && gap < stallTimeout {
+		return now + stallDrainFactor*gap
+	}
+	return 0
+}
+
+// predictDrainDeadline also counts a stall that has not ended. It requires that the gate has a waiter.
+func (s *stallTracker) predictDrainDeadline(now time.Duration) time.Duration {
+	return max(s.getDrainDeadline(), computeDrainDeadline(now, now-s.progressAt))
 }
 
 // recordRefusal forgets the stalls, because the refusals remove their backlog.

@@ -1,0 +1,89 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// saturatedServiceTime gives the gate of offerToSaturatedGate a capacity of 5,000 requests a second.
+const saturatedServiceTime = 200 * time.Microsecond
+
+// loadPhase offers factor times the capacity.
+type loadPhase struct {
+	factor   float64
+	duration time.Duration
+}
+
+// offerToSaturatedGate returns the waits of the refused requests, in ascending order. Refusals cost nothing.
+func offerToSaturatedGate(t *testing.T, phases ...loadPhase) (refusedWaits []time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{Capacity: 1, TargetDelay: testTargetDelay, IsCPUSaturated: func() bool { return true }})
+		var requests sync.WaitGroup
+		var mutex sync.Mutex
+		sendRequest := func() {
+			arrivedAt := time.Now()
+			gate.RecordArrival(arrivedAt)
+			permit, err := gate.Acquire(t.Context(), 1)
+			defer permit.Release()
+			if err == nil {
+				time.Sleep(saturatedServiceTime)
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			refusedWaits = append(refusedWaits, time.Since(arrivedAt))
+		}
+		for _, phase := range phases {
+			interval := time.Duration(float64(saturatedServiceTime) / phase.factor)
+			for end := time.Now().Add(phase.duration); time.Now().Before(end); time.Sleep(interval) {
+				requests.Go(sendRequest)
+			}
+		}
+		requests.Wait()
+		time.Sleep(2 * overloadInterval)
+	})
+	slices.Sort(refusedWaits)
+	return refusedWaits
+}
+
+func TestSaturatedGateRefusesNothingBelowItsCapacity(t *testing.T) {
+	// The mean load is 91% of the capacity.
+	refusedCount := len(offerToSaturatedGate(t, loadPhase{2, 300 * time.Millisecond}, loadPhase{0.9, 20 * time.Second}))
+	assert.Zero(t, refusedCount)
+}
+
+func TestSaturatedGateRefusesNoPartOfALargeBurst(t *testing.T) {
+	refusedCount := len(offerToSaturatedGate(t, loadPhase{2, 2 * time.Second}))
+	assert.Zero(t, refusedCount)
+}
+
+// The arrivals at 1.1 times the capacity happen to need no refusal for overloadInterval.
+func TestSmallOverloadResumesBeforeItsWaitsGrowLong(t *testing.T) {
+	// Seed 14 of TestOverloadKeepsGoodputAndLatencyAndEndsWithItsCause, which measures a capacity of 1,521/s.
+	const seed, capacity = 14, 1520.5
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		traffic := &load{service: newRandomService(random), name: "key", random: random}
+		_, start, end := traffic.sendOverload(capacity)
+		assert.LessOrEqual(t, traffic.summarizeOutcomes(start, end).p99Wait, traffic.service.getWaitLimit())
+		time.Sleep(2 * overloadInterval)
+	})
+}
+
+func TestElectionSoonAfterAnOverloadCausesNoRefusal(t *testing.T) {
+	checkRandomServices(t, func(t *testing.T, traffic *load, capacity float64) {
+		rate := (0.5 + 0.4*traffic.random.Float64()) * capacity
+		traffic.sendRequests(1.5*capacity, 3*time.Second+2*traffic.service.holdTime, 1)
+		traffic.sendRequests(rate, time.Second, 1)
+		start := time.Now()
+		traffic.service.stallFor(500 * time.Millisecond)
+		traffic.sendRequests(rate, 3*time.Second, 1)
+		assert.Zero(t, traffic.summarizeOutcomes(start, time.Now().Add(MaxWait)).refusedCount)
+	})
+}
