@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
+	"photostore/test/knownbug"
 )
 
 // startProxyForHandlers runs a shipped configuration in front of two handlers. A nil handler is a stopped
@@ -186,7 +187,8 @@ func TestHAProxyPassesAllMetadataFields(t *testing.T) {
 }
 
 // After a failed write of the body, AWS CLI 2.36 fails its retries too, and omits the file without an error.
-func TestHAProxyReadsTheRestOfAnUploadWhoseGatewayDied(t *testing.T) {
+// The failure is expected only before HAProxy 3.0.
+func TestKnownBugHAProxyReadsTheRestOfAnUploadWhoseGatewayDied(t *testing.T) {
 	crashDuringUpload := func(_ http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut {
 			panic(http.ErrAbortHandler)
@@ -199,6 +201,11 @@ func TestHAProxyReadsTheRestOfAnUploadWhoseGatewayDied(t *testing.T) {
 	const size = 64 << 20
 	_, err = fmt.Fprintf(connection, "PUT /photos/key HTTP/1.1\r\nHost: proxy\r\nContent-Length: %d\r\n\r\n%s",
 		size, make([]byte, size))
+	version, versionErr := harness.NewCommand(t, nil, "haproxy", "-v").Output()
+	require.NoError(t, versionErr)
+	if strings.HasPrefix(string(version), "HAProxy version 2.") {
+		knownbug.ExpectFailure(t, err)
+	}
 	require.NoError(t, err)
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 	require.NoError(t, err)
