@@ -12,8 +12,11 @@ The first attempt counted the messages of reads too, which use the same field, a
 
 **Cost.** One reading of the clock for each appended message.
 
-**What remains.** A write whose 250 ms ended before the new leader's last entry, or before its process started, can still be refused. Only wall clocks could
-date the stored log, and a wrong one would then break I6.
+**Restarts.** A write that had waited for the start of the new leader's process was still refused. Each append now stores a reading of the host's monotonic clock,
+the identity of that clock and the last entry. A start that finds the same clock and entry dates its log by that reading. It costs one system call and about 50 bytes for each append.
+
+**What remains.** A write whose 250 ms ended before the new leader's last entry, or before its first start after a reboot, can still be refused. Only wall clocks could
+date the log across a reboot, and a wrong one would then break I6. The time of the boot is no bound either, because the disk may come from a host that was still running then.
 
 A delayed write also still gets 503 if the key's tags or ACL change meanwhile. Behind a proxy that change may come from the write's own client, after it has given up,
 so the write must not follow it. It cannot precede it either: a reader may have seen the new tags on the old content. The refusal is then the only safe answer.
@@ -22,8 +25,8 @@ so the write must not follow it. It cannot precede it either: a reader may have 
 (`TestChangeOfTagsFollowsALargeWriteInProgress`). No rule of the index changed. Each change costs one more read of the index, and up to 10 s beside a large write, even one of a slow client.
 It can itself get 503 if a later request overtakes it meanwhile. A write of up to 8 MiB has no internal upload, and one that is older than 10 s is not awaited, so both can still be refused.
 
-**Tests.** `TestWriteThatWaitedForAnElectionFollowsTheEarlierOnes`. `TestKnownBugWriteThatWaitedForARestartOfAllMembersSucceeds` and
-`TestKnownBugDelayedWriteSucceedsAfterAChangeOfTags` show what remains.
+**Tests.** `TestWriteThatWaitedForAnElectionFollowsTheEarlierOnes`, `TestWriteThatWaitedForARestartOfAllMembersSucceeds` and `TestAppendTimeRequiresTheSameClockAndLastEntry`.
+`TestKnownBugWriteThatWaitedForARebootOfAllMembersSucceeds` and `TestKnownBugDelayedWriteSucceedsAfterAChangeOfTags` show what remains.
 
 **Format 1.** A gateway that was paused refused every write that had waited, because that index has no known index for each command. The whole batch now carries
 the lowest one of its commands, and a conflict is final only for those that waited for the pause. That index compares hash slots, so the delete of another key can still cause one, rarely.

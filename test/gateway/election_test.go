@@ -1,12 +1,16 @@
 package gateway_test
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
@@ -48,13 +52,48 @@ func TestWriteThatWaitedForAnElectionFollowsTheEarlierOnes(t *testing.T) {
 	require.NoError(t, commitDelayedPut(t, cluster, bucket.Name, "photo", arrivedAt))
 }
 
-// The restarted member cannot know that its log is older than the request.
-func TestKnownBugWriteThatWaitedForARestartOfAllMembersSucceeds(t *testing.T) {
+func TestWriteThatWaitedForARestartOfAllMembersSucceeds(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	bucket := cluster.CreateBucket("photos")
+	abandonedAt := time.Now()
+	time.Sleep(2 * metaclient.MaxUndetectedDelay)
+	bucket.PutRandomObject("overwritten", 100)
+	cluster.Kill("meta-1")
+	arrivedAt := time.Now()
+	time.Sleep(2 * metaclient.MaxUndetectedDelay)
+	cluster.Start("meta-1")
+	require.NoError(t, commitDelayedPut(t, cluster, bucket.Name, "photo", arrivedAt))
+	require.ErrorContains(t, commitDelayedPut(t, cluster, bucket.Name, "overwritten", abandonedAt),
+		"would undo a newer one")
+	require.NoError(t, commitDelayedPut(t, cluster, bucket.Name, "overwritten", arrivedAt))
+}
+
+// simulateReboot changes the ID of the monotonic clock in the Raft log of a stopped member.
+func simulateReboot(t *testing.T, nodeDirectory string) {
+	const stateKey, lastAppendField, clockIDField = "s", 3, 2
+	database, err := pebble.Open(filepath.Join(nodeDirectory, "raft", "log"), &pebble.Options{})
+	require.NoError(t, err)
+	value, closer, err := database.Get([]byte(stateKey))
+	require.NoError(t, err)
+	var state, lastAppend map[int]cbor.RawMessage
+	require.NoError(t, codec.Unmarshal(value, &state))
+	require.NoError(t, closer.Close())
+	require.NoError(t, codec.Unmarshal(state[lastAppendField], &lastAppend))
+	lastAppend[clockIDField] = codec.Marshal(1)
+	state[lastAppendField] = codec.Marshal(lastAppend)
+	require.NoError(t, database.Set([]byte(stateKey), codec.Marshal(state), pebble.Sync))
+	require.NoError(t, database.Close())
+}
+
+// Only a wall clock could show that the log of an earlier boot is older than the request.
+func TestKnownBugWriteThatWaitedForARebootOfAllMembersSucceeds(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
 	bucket := cluster.CreateBucket("photos")
 	cluster.Kill("meta-1")
 	arrivedAt := time.Now()
+	simulateReboot(t, cluster.Dev.GetNodeDirectory("meta-1"))
 	time.Sleep(2 * metaclient.MaxUndetectedDelay)
 	cluster.Start("meta-1")
 	knownbug.ExpectFailure(t, commitDelayedPut(t, cluster, bucket.Name, "photo", arrivedAt))

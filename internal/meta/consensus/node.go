@@ -148,7 +148,7 @@ func Open(config Config) (*Node, error) {
 		applies:      newWorkQueue[replica.ApplyTask](),
 		prefetches:   newWorkQueue[model.Proposal](),
 		stopChecksum: func() {},
-		logGrewAt:    time.Now(),
+		logGrewAt:    storage.TrackAppendTime(),
 
 		verificationSlot: make(chan struct{}, 1),
 	}

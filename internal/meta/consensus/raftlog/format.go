@@ -28,6 +28,8 @@ const (
 type storedState struct {
 	Version int   `cbor:"1,keyasint"`
 	State   State `cbor:"2,keyasint"`
+	// A release before 0.4.0 ignores LastAppend, and removes it at its first append.
+	LastAppend appendTime `cbor:"3,keyasint,omitzero"`
 }
 
 // boundary is the end of one entry.

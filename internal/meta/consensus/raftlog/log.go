@@ -54,6 +54,9 @@ type Log struct {
 	eraser   *pebblewipe.Eraser
 	// writeMutex serializes Append, Truncate and Reset. Readers never wait for a write to the disk.
 	writeMutex sync.Mutex
+	// writeMutex also guards lastAppend and clockID, which is zero unless appends store their time.
+	lastAppend appendTime
+	clockID    uint64
 
 	// mutex guards the fields below, which change only while writeMutex is held too.
 	mutex sync.Mutex
@@ -108,7 +111,7 @@ func (l *Log) load() (State, error) {
 	if err != nil {
 		return State{}, err
 	}
-	l.last = l.base
+	l.last, l.lastAppend = l.base, stored.LastAppend
 	if iterator.Last() {
 		l.last = decodeBoundary(iterator.Key(), iterator.Value())
 	}
@@ -147,8 +150,11 @@ func (l *Log) Append(state State, entries []*raftpb.Entry, mustSync bool) error 
 			return err
 		}
 	}
+	if len(entries) > 0 && l.clockID != 0 {
+		l.lastAppend = appendTime{Last: last, ClockID: l.clockID, Reading: readMonotonicClock()}
+	}
 	if err := batch.Set([]byte(stateKey),
-		codec.Marshal(storedState{Version: formatVersion, State: state}), nil); err != nil {
+		codec.Marshal(storedState{Version: formatVersion, State: state, LastAppend: l.lastAppend}), nil); err != nil {
 		return err
 	}
 	if err := l.chain.Commit(batch, &pebble.WriteOptions{Sync: mustSync}); err != nil {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
@@ -125,6 +126,9 @@ func (s *Storage) GetStagedDirectory() string { return s.stagedDirectory }
 
 // GetLogSize returns the size of the log in bytes.
 func (s *Storage) GetLogSize() uint64 { return s.log.GetSize() }
+
+// TrackAppendTime calls raftlog.Log.TrackAppendTime. OpenStorage has aligned the log, so that covers the state too.
+func (s *Storage) TrackAppendTime() time.Time { return s.log.TrackAppendTime() }
 
 // Append executes tasks. Consecutive tasks share one write and one sync.
 func (s *Storage) Append(tasks []AppendTask) error {
