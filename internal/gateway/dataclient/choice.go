@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,6 +49,8 @@ type NodeSelector struct {
 	redirectLatency average.Latency
 	redirects       prometheus.Counter
 	run             partitionRun
+	// shareSequence is the state of drawEvenIndex.
+	shareSequence atomic.Uint64
 
 	steering
 }
@@ -99,7 +102,7 @@ func (s *NodeSelector) choosePartition(
 	now time.Duration, placementMap *ring.Map, excluded []model.NodeID,
 ) (chosen *ring.Partition, penalty int) {
 	chosen, penalty = s.drawPartition(now, placementMap, excluded)
-	if chosen == nil || s.fastestAckLatency.Get() < negligibleWriteLatency {
+	if chosen == nil || !s.areDisksBusy() {
 		return chosen, penalty
 	}
 	load := s.measureWriteLoad(now, chosen)
@@ -115,10 +118,15 @@ func (s *NodeSelector) choosePartition(
 	return chosen, penalty
 }
 
+func (s *NodeSelector) areDisksBusy() bool {
+	return s.fastestAckLatency.Get() >= negligibleWriteLatency
+}
+
 // measureWriteLoad sums the squares of the owners' queue times, because a write waits for the longest queue.
 func (s *NodeSelector) measureWriteLoad(now time.Duration, partition *ring.Partition) (load float64) {
 	for _, owner := range partition.Owners {
-		queueTime := float64(s.writes.getHealth(owner.Node).disk.estimateQueueTime(now))
+		health := s.writes.getHealth(owner.Node)
+		queueTime := float64(health.disk.estimateQueueTime(now)) * health.deficit.getQueueFactor()
 		load += queueTime * queueTime
 	}
 	return load
@@ -157,12 +165,17 @@ func (s *NodeSelector) drawPartition(
 func (s *NodeSelector) computePenalty(now time.Duration, health *nodeHealth) int {
 	usualLatency := s.fastestAckLatency.Get()
 	latency := health.writeLatency.predictLatency(now, health.pendingCount.Load())
+	busyQueueTime := negligibleWriteLatency
+	if s.areDisksBusy() {
+		// A surplus lowers no limit: beside a failed node all others have one, and a hedge needs owners that are not busy.
+		busyQueueTime = time.Duration(float64(usualLatency) / min(health.deficit.getQueueFactor(), 1))
+	}
 	switch {
 	case health.isFailing(now) || health.disk.mayExceed(now, s.getStallDelay()):
 		return failingOwnerPenalty
 	case latency > max(lateFactor*usualLatency, negligibleWriteLatency):
 		return slowOwnerPenalty
-	case health.disk.mayExceed(now, max(usualLatency, negligibleWriteLatency)):
+	case health.disk.mayExceed(now, busyQueueTime):
 		return busyOwnerPenalty
 	}
 	return 0

@@ -80,6 +80,7 @@ type nodeHealth struct {
 	// The node is avoided until these times, after a failed call and after a late one.
 	failedUntil, lateUntil atomic.Int64
 	writeLatency           writeLatency
+	deficit                writeDeficit
 }
 
 // The states of a nodeCall.

@@ -235,6 +235,7 @@ func (p *WritePlan) addAttempt(
 	}
 	id := model.NewBlobID(generation, partition.ID, placementMap.GetPartitionCount(), entropy)
 	attempt.stored.Ref.ID = p.selector.run.addBlob(placementMap, id, p.blob.Size)
+	p.selector.recordPlacement(placementMap, partition, p.blob.Size)
 	attempt.preferredReader = placementMap.GetPreferredReader(attempt.stored.Ref.ID)
 	calls := make([]WriteCall, len(partition.Owners))
 	for index, owner := range partition.Owners {
