@@ -22,15 +22,18 @@ const (
 	congestedLossRatio = 0.05
 	recoveredLossRatio = 0.01
 	congestionDuration = 1700 * time.Millisecond
+	// congestedQueueDelay shows a link that queues instead of dropping. It exceeds a delayed acknowledgement of 40 ms.
+	congestedQueueDelay = 100 * time.Millisecond
 	// maxDeliveryTime bounds the time for which a slow client counts against a congested link.
 	maxDeliveryTime = 2 * time.Second
 )
 
-// congestionControl bounds the bytes in flight to and from the clients while the gateway's link drops packets.
+// congestionControl bounds the bytes in flight to and from the clients while the gateway's link drops or delays
+// packets.
 //
 // Thousands of responses would otherwise share the link, and TCP would leave the few connections to other nodes
 // almost nothing. The bound cannot apply at all times, because slow clients would exhaust it on an idle link.
-// Loss between nodes tells the two cases apart.
+// Loss or queueing delay between nodes tells the two cases apart.
 type congestionControl struct {
 	link *dataclient.Link
 	// measureLoss is rpc.Client.MeasureLoss.
@@ -84,7 +87,7 @@ func (c *congestionControl) checkLoss() {
 	if wasCongested {
 		threshold = recoveredLossRatio * c.sentBytes
 	}
-	if loss.RetransmittedBytes > 0 && c.lostBytes >= threshold {
+	if (loss.RetransmittedBytes > 0 && c.lostBytes >= threshold) || loss.QueueDelay >= congestedQueueDelay {
 		c.congestedAt = time.Now()
 	}
 	c.isCongested.Store(time.Since(c.congestedAt) < congestionDuration)

@@ -106,24 +106,48 @@ func TestSlowClientsAreNotLimitedWithoutHeavyLoss(t *testing.T) {
 	}
 }
 
-func TestKnownBugLinkThatQueuesWithoutLossIsNotBounded(t *testing.T) {
-	var longestDelivery time.Duration
-	runCongestionControl(t, func() rpc.Loss { return rpc.Loss{SentBytes: 10 << 20} },
-		func(_ *testing.T, sendPhoto func(func()) error) {
-			const photosPerSecond = 100
-			wire := make(chan struct{}, 1)
-			offerRequests(5*photosPerSecond, 4*time.Second, func(time.Duration) {
-				_ = sendPhoto(func() {
-					admittedAt := time.Now()
-					wire <- struct{}{}
-					time.Sleep(time.Second / photosPerSecond)
-					longestDelivery = max(longestDelivery, time.Since(admittedAt))
-					<-wire
-				})
+// measureLongestDelivery offers five times the capacity of a link that drops nothing. With hasPeerTraffic, the
+// connections to other nodes see the wait of the photo that last left the link's queue.
+func measureLongestDelivery(t *testing.T, hasPeerTraffic bool) (longestDelivery time.Duration) {
+	var queueDelay atomic.Int64
+	measureLoss := func() rpc.Loss {
+		return rpc.Loss{SentBytes: 10 << 20, QueueDelay: time.Duration(queueDelay.Load())}
+	}
+	runCongestionControl(t, measureLoss, func(_ *testing.T, sendPhoto func(func()) error) {
+		const photosPerSecond = 100
+		wire := make(chan struct{}, 1)
+		offerRequests(5*photosPerSecond, 4*time.Second, func(time.Duration) {
+			_ = sendPhoto(func() {
+				admittedAt := time.Now()
+				wire <- struct{}{}
+				if hasPeerTraffic {
+					queueDelay.Store(int64(time.Since(admittedAt)))
+				}
+				time.Sleep(time.Second / photosPerSecond)
+				longestDelivery = max(longestDelivery, time.Since(admittedAt))
+				<-wire
 			})
 		})
+	})
+	return longestDelivery
+}
+
+func TestLinkThatQueuesWithoutLossIsBounded(t *testing.T) {
+	assert.Less(t, measureLongestDelivery(t, true), time.Second)
+}
+
+func TestDelayedAcknowledgementsAreNoCongestion(t *testing.T) {
+	control := &congestionControl{measureLoss: func() rpc.Loss {
+		return rpc.Loss{SentBytes: 1 << 10, QueueDelay: 45 * time.Millisecond}
+	}}
+	assert.False(t, control.isActive())
+	control.checkLoss()
+	assert.False(t, control.isActive())
+}
+
+func TestKnownBugLinkWithOnlyCachedDownloadsIsNotBounded(t *testing.T) {
 	var violation error
-	if longestDelivery >= time.Second {
+	if longestDelivery := measureLongestDelivery(t, false); longestDelivery >= time.Second {
 		violation = fmt.Errorf("an admitted photo took %s, expected less than 1s", longestDelivery)
 	}
 	knownbug.ExpectFailure(t, violation)

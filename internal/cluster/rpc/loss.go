@@ -3,26 +3,33 @@ package rpc
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 // Loss counts the bytes that TCP has sent, and those of them that were retransmissions.
-type Loss struct{ SentBytes, RetransmittedBytes uint64 }
+type Loss struct {
+	SentBytes, RetransmittedBytes uint64
+	// QueueDelay is the time that packets wait in the network's queues, for the active peer with the shortest wait.
+	QueueDelay time.Duration
+}
 
 func (l Loss) add(other Loss) Loss {
-	return Loss{l.SentBytes + other.SentBytes, l.RetransmittedBytes + other.RetransmittedBytes}
+	return Loss{l.SentBytes + other.SentBytes, l.RetransmittedBytes + other.RetransmittedBytes, 0}
 }
 
 func (l Loss) subtract(other Loss) Loss {
-	return Loss{l.SentBytes - other.SentBytes, l.RetransmittedBytes - other.RetransmittedBytes}
+	return Loss{l.SentBytes - other.SentBytes, l.RetransmittedBytes - other.RetransmittedBytes, 0}
 }
 
 // MeasureLoss describes this host's link since the previous call. It omits the peer with the most
-// retransmissions, whose own link may be their cause.
+// retransmissions, whose own link may be their cause. For the same reason, a QueueDelay needs two active peers.
 func (c *Client) MeasureLoss() Loss {
 	byPeer := map[string]Loss{}
+	var queueDelays []time.Duration
 	for _, connection := range c.listConnections() {
 		if loss := connection.measureLoss(); loss.SentBytes > 0 {
 			byPeer[connection.address] = byPeer[connection.address].add(loss)
+			queueDelays = append(queueDelays, loss.QueueDelay)
 		}
 	}
 	var total, worst Loss
@@ -31,7 +38,10 @@ func (c *Client) MeasureLoss() Loss {
 			worst = loss
 		}
 	}
-	return total.subtract(worst)
+	if total = total.subtract(worst); len(byPeer) > 1 {
+		total.QueueDelay = slices.Min(queueDelays)
+	}
+	return total
 }
 
 func (c *Client) listConnections() []*clientConnection {
@@ -53,6 +63,7 @@ func (c *clientConnection) measureLoss() Loss {
 		return Loss{} // It has been closed.
 	}
 	loss := total.subtract(c.measuredLoss)
+	loss.QueueDelay = c.stream.MeasureQueueDelay()
 	c.measuredCallID, c.measuredLoss = c.lastCallID, total
 	return loss
 }

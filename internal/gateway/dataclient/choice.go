@@ -167,7 +167,7 @@ func (s *NodeSelector) computePenalty(now time.Duration, health *nodeHealth) int
 	latency := health.writeLatency.predictLatency(now, health.pendingCount.Load())
 	busyQueueTime := negligibleWriteLatency
 	if s.areDisksBusy() {
-		// A surplus lowers no limit: beside a failed node all others have one, and a hedge needs owners that are not busy.
+		// A surplus lowers no limit: beside a failed node all others have one, and busy owners prevent a hedge.
 		busyQueueTime = time.Duration(float64(usualLatency) / min(health.deficit.getQueueFactor(), 1))
 	}
 	switch {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -103,4 +104,10 @@ func (s *Stream) CountRetransmissionTimeouts() int { return int(s.socket.getTCPI
 func (s *Stream) CountTCPBytes() (sentBytes, retransmittedBytes uint64) {
 	info := s.socket.getTCPInfo()
 	return info.Bytes_sent, info.Bytes_retrans
+}
+
+// MeasureQueueDelay returns the smoothed round-trip time minus the shortest one. The handshake must have ended.
+func (s *Stream) MeasureQueueDelay() time.Duration {
+	info := s.socket.getTCPInfo()
+	return max(time.Duration(info.Rtt)-time.Duration(info.Min_rtt), 0) * time.Microsecond
 }
