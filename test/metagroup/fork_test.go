@@ -145,6 +145,10 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	require.Contains(t, cluster.TryRun("member", "resolve", "meta-1").Stderr, "nothing to resolve")
 	cluster.WaitUntilSettled()
 	cluster.Terminate(cluster.ListNames(harness.RoleGateway, harness.RoleData)...)
+	lostClient := cluster.ConnectMetadata()
+	lostState, err := lostClient.RefreshState(t.Context())
+	require.NoError(t, err)
+	lostClient.Close() // It would be a witness of the lost branch.
 
 	for _, name := range metaNames {
 		cluster.RollBackDisk(name, oldDisks[name])
@@ -156,10 +160,13 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	require.Contains(t, cluster.TryRun("key", "create", "unwitnessed", "--read", "photos").Stderr, "witness")
 	require.Contains(t, cluster.Run("key", "list"), "unwitnessed")
 	client := cluster.ConnectMetadata()
-	for range 60 {
+	for range max(60, lostState.Index) {
 		_, err := metaclient.CallLeader(t.Context(), client, wire.MethodRequestChecksum, &rpc.Empty{})
 		require.NoError(t, err)
 	}
+	newState, err := client.RefreshState(t.Context())
+	require.NoError(t, err)
+	require.Greater(t, newState.Index, lostState.Index)
 	cluster.Start(dataNames...)
 	waitForHistories(t, cluster, "fenced", 3)
 	time.Sleep(3 * forkGCGrace) // A fenced group has no generation to wait for.
@@ -171,7 +178,7 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	cluster.Start(append(metaNames, "gateway-1")...)
 	waitForHistories(t, cluster, "fenced", 3)
 	require.Contains(t, cluster.TryRun("status").Stderr, "is fenced")
-	_, err := bucket.GetObject(t.Context(), "photo-1")
+	_, err = bucket.GetObject(t.Context(), "photo-1")
 	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
 
 	cluster.Start(dataNames...)

@@ -53,6 +53,9 @@ func TestLocateNamesTheNodesThatHoldIntactCopies(t *testing.T) {
 	require.Contains(t, cluster.TryRun("object", "locate", "photos", "absent").Stderr,
 		`no object with the key "absent"`)
 	require.Contains(t, cluster.TryRun("object", "locate", "absent", "photo").Stderr, `no bucket is named "absent"`)
+
+	cluster.Kill(cluster.ListNames(harness.RoleData)...)
+	require.Contains(t, cluster.TryRun("object", "locate", "photos", "empty", "--json").Stdout, `"nodes": []`)
 }
 
 // startClusterWithHosts returns a cluster in which host-K has the nodes data-(2K-1) and data-2K.

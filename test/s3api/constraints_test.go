@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"photostore/test/knownbug"
 )
 
 // listFalseConstraints returns conditions, ranges and checksums that no mutation of an existing object satisfies.
@@ -230,6 +232,30 @@ func (c client) TestDateConditionSeesOverwriteWithinOneSecond(t *testing.T) {
 		c.send("GET", key, "", "If-Modified-Since: "+dates[0]).expectStatus(200).expectBody("1")
 		c.send("GET", key, "", "If-Unmodified-Since: "+dates[0]).expectError(412, "PreconditionFailed")
 	}
+}
+
+func TestKnownBugDateConditionMissesARemovedNoncurrentVersionOfTheSameSecond(t *testing.T) {
+	t.Parallel()
+	c := startEnvironment(t, 0).newClient(t, "http")
+	c.enableVersioning()
+	var key string
+	var dates, versionIDs [2]string
+	for attempt := 0; attempt == 0 || dates[0] != dates[1]; attempt++ {
+		require.Less(t, attempt, 1000, "no two writes had the same date")
+		key = fmt.Sprint("key-", attempt)
+		for index := range dates {
+			versionIDs[index] = c.send("PUT", key, fmt.Sprint(index)).expectStatus(200).header.Get("x-amz-version-id")
+			dates[index] = c.send("HEAD", key, "").expectStatus(200).header.Get("Last-Modified")
+		}
+	}
+	time.Sleep(time.Second) // The third version needs a later date.
+	newestID := c.send("PUT", key, "2").expectStatus(200).header.Get("x-amz-version-id")
+	for _, versionID := range []string{versionIDs[1], newestID} {
+		c.send("DELETE", key+"?versionId="+versionID, "").expectStatus(204)
+	}
+	c.send("GET", key, "").expectBody("0")
+	// The client has cached the body "1".
+	knownbug.ExpectFailure(t, checkStatus(c.send("GET", key, "", "If-Modified-Since: "+dates[1]), 200))
 }
 
 // minio-go repeats the upload's checksum type with each part.

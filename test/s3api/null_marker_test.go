@@ -1,6 +1,12 @@
 package s3api
 
-import "testing"
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"photostore/test/knownbug"
+)
 
 // The client continues after the last version that it has received, instead of at NextVersionIdMarker.
 func TestNullVersionMarkerRepeatsNoVersionAfterItsDelete(t *testing.T) {
@@ -20,4 +26,25 @@ func TestNullVersionMarkerRepeatsNoVersionAfterItsDelete(t *testing.T) {
 	c.send("DELETE", "key?versionId="+newer, "").expectStatus(204)
 	c.putKeys("later")
 	c.send("GET", nextPage, "").expectStatus(200).expectTexts("Version/Key", "later")
+}
+
+// The marker names the new null version, which precedes the version that the client has received.
+func TestKnownBugNullVersionMarkerRepeatsVersionsAfterItsReplacement(t *testing.T) {
+	t.Parallel()
+	c := startEnvironment(t, 0).newClient(t, "http")
+	c.putKeys("key")
+	c.enableVersioning()
+	newer := c.send("PUT", "key", "newer").header.Get("x-amz-version-id")
+	c.send("PUT", "?versioning", "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>").
+		expectStatus(200)
+	c.send("GET", "?versions", "").expectTexts("Version/VersionId", newer, "null")
+	const nextPage = "?versions&key-marker=key&version-id-marker=null"
+	c.send("GET", nextPage, "").expectStatus(200).expectTexts("Version/VersionId")
+
+	c.send("PUT", "key", "replacement").expectStatus(200)
+	var violation error
+	if slices.Contains(c.send("GET", nextPage, "").findTexts("Version/VersionId"), newer) {
+		violation = fmt.Errorf("the page after the null version repeats the version %q", newer)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -175,7 +175,7 @@ func TestDelayedCommandSkipsTheEarlierWritesOfItsConnection(t *testing.T) {
 
 func TestPausedGatewayRefusesOnlyAConflictingWriteInFormat1(t *testing.T) {
 	// The client knows log index 50 at the deadline, and 70 after the pause.
-	commitAfterPause := func(changedIndex model.LogIndex) error {
+	commitAfterPause := func(format model.Format, changedIndex model.LogIndex) error {
 		group := &fakeGroup{}
 		group.onCommit = func(_ context.Context, _ string, encoded []byte) (indexcmd.BatchResult, error) {
 			var result indexcmd.CommandResult
@@ -185,15 +185,16 @@ func TestPausedGatewayRefusesOnlyAConflictingWriteInFormat1(t *testing.T) {
 			return newBatchResult(result), nil
 		}
 		client := startFakeGroup(t, group)
-		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index, s.Format = 50, model.Format1 }))
+		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index, s.Format = 50, format }))
 		requester := &fakeRequester{checkConnected: func() error { return ErrPaused }, timing: newTiming(time.Now())}
 		time.Sleep(MaxUndetectedDelay + 2*historyResolution)
 		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index = 70 }))
 		_, err := client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)
 		return err
 	}
-	require.NoError(t, commitAfterPause(50))
-	require.ErrorContains(t, commitAfterPause(60), "would undo a newer one")
+	require.NoError(t, commitAfterPause(model.Format2, 50))
+	require.NoError(t, commitAfterPause(model.Format1, 50))
+	require.ErrorContains(t, commitAfterPause(model.Format1, 60), "would undo a newer one")
 }
 
 func TestPipelinedPartSkipsOnlyItsOwnPredecessor(t *testing.T) {

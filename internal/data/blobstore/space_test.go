@@ -16,7 +16,9 @@ import (
 
 func TestDeletedSpaceReturnsToTheFileSystem(t *testing.T) {
 	t.Parallel()
-	for name, shape := range map[string]struct{ count, size int }{"small": {3000, 4096}, "large": {32, 512 << 10}} {
+	for name, shape := range map[string]struct{ count, size int }{
+		"small": {3000, 4096}, "one page": {3000, 3900}, "large": {32, 512 << 10},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runOnEachFileSystem(t, func(t *testing.T, options Options) {
 				options.minSegmentBytes = 4 << 20
@@ -26,7 +28,12 @@ func TestDeletedSpaceReturnsToTheFileSystem(t *testing.T) {
 					putBlobs(t, store, newBlobGenerator(1), shape.count, shape.size), 4)
 				runUntilDone(t, store.reclaimStep)
 				paddedBytes := int64(len(blobs) * segment.RoundUp(blobs[0].GetRecordSize(), pageSize))
-				require.Less(t, measureDirectory(t, options), paddedBytes*5/4)
+				if name != "one page" {
+					require.Less(t, measureDirectory(t, options), paddedBytes*5/4)
+				}
+				if name != "small" { // Its padding alone exceeds this limit.
+					require.Less(t, measureDirectory(t, options), store.GetUsage().Bytes*3/2)
+				}
 				require.NoError(t, store.Close())
 
 				store = openStore(t, options)

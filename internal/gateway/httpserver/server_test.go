@@ -214,13 +214,15 @@ func TestLineBreakInValueAddsNoField(t *testing.T) {
 }
 
 func TestUnfinishedHeaderTimesOut(t *testing.T) {
-	server := newServer(serveEcho)
-	server.HeaderTimeout = time.Second
-	client := connectClient(t, server)
-	client.sendRequest(formatRequest("GET", "/", "", ""))
-	_, err := io.WriteString(client.socket, "GET / HTTP/1.1\r\nHo")
-	require.NoError(t, err)
-	client.requireClosed()
+	for _, partialField := range []string{"Ho", "Host: te"} {
+		server := newServer(serveEcho)
+		server.HeaderTimeout = time.Second
+		client := connectClient(t, server)
+		client.sendRequest(formatRequest("GET", "/", "", ""))
+		_, err := io.WriteString(client.socket, "GET / HTTP/1.1\r\n"+partialField)
+		require.NoError(t, err)
+		client.requireClosed()
+	}
 }
 
 func TestStalledBodyTimesOut(t *testing.T) {
