@@ -10,4 +10,4 @@
 
 **Cost.** The check for such a time also waits for the deletes up to the end of the last restore. A delete that is repeated after that end, as `restore --open` allows, counts from its repetition.
 
-**Test.** `TestErasureCheckCountsFromTheEndOfARestore` in `test/salvage`.
+**Test.** `TestErasureCheckCountsFromTheEndOfARestore` in `test/salvage`, and `TestKnownBugErasureCheckMissesADeleteThatWasRepeatedAfterOpen`.

@@ -10,4 +10,5 @@
 
 **Cost.** After the first replacement of a disk, every check needs that flag.
 
-**Test.** `TestErasureCheckNamesAReplacedDiskThatHasLeftTheMap` in `test/deletions`.
+**Test.** `TestErasureCheckNamesAReplacedDiskThatHasLeftTheMap` in `test/deletions`. Earlier formats record no such disk:
+`TestKnownBugErasureCheckMissesADiskThatWasReplacedBeforeFormat4` in `test/upgrade`.

@@ -25,4 +25,5 @@ A first version set that flag before format 4 too, and the members diverged in `
 | Give each version of a key a later second | A key that is written often gets dates far in the future, and `undo` would select the wrong versions |
 | Do so only in the header, by at most a second | It would differ from the listing, and a third write in that second is missed again |
 
-**Tests.** `TestAPI/DateConditionSeesReturnOfOlderVersion`, `TestAPI/DateConditionSeesOverwriteWithinOneSecond`.
+**Tests.** `TestAPI/DateConditionSeesReturnOfOlderVersion`, `TestAPI/DateConditionSeesOverwriteWithinOneSecond`,
+`TestKnownBugDateConditionMissesARemovedNoncurrentVersionOfTheSameSecond`.

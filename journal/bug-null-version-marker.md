@@ -16,4 +16,4 @@ the position does not matter, and the listing continues at the next key.
 For the same reason, the marker names the new null version after a replacement, and the page then has the versions that follow it, which the client may have seen.
 The request equals that of a client that has just listed the new one, and no other answer is right for that client.
 
-**Test.** `TestNullVersionMarkerRepeatsNoVersionAfterItsDelete` in `test/s3api`.
+**Test.** `TestNullVersionMarkerRepeatsNoVersionAfterItsDelete` in `test/s3api`, and `TestKnownBugNullVersionMarkerRepeatsVersionsAfterItsReplacement`.

@@ -11,4 +11,4 @@ from before the opening may be on either side of it. The undo leaves that key al
 
 **Cost.** Such a key needs the operator also if its first delete followed the undo's time. A repetition after the opening looks like any client's request, and counts as one.
 
-**Test.** `TestUndoKeepsADeleteThatWasRepeatedAfterARestore` in `test/salvage`.
+**Test.** `TestUndoKeepsADeleteThatWasRepeatedAfterARestore` in `test/salvage`, and `TestKnownBugUndoRevertsADeleteThatWasRepeatedAfterOpen`.

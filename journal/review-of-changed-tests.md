@@ -33,9 +33,35 @@ All four pass, so no change had hidden a bug.
 - The console test still clicks with the mouse and checks the same text. `TestKnownBugReencryptedUploadReturnsAgainFromALateDisk` repeats only its setup, until its precondition holds. Both are as strict.
 - `test/faults` is as strict: `TamperWithSyncs` moved to the harness with the same strace arguments, delays and random draws.
 
+## From d4b8ba7 to 0b9a8de, read by a third reviewer
+
+Five tests had lost a check. The product passes each restored one.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `TestDeletedSpaceReturnsToTheFileSystem` | The limit of 1.5 times the data had become 1.25 times the padded size, which is 2.5 times a 4 KiB blob | The old limit applies to large blobs, and to a new case of 3,900 bytes. A 4 KiB blob cannot meet it, which is a [recorded cost](bug-torn-sector.md) |
+| `TestUnfinishedHeaderTimesOut` | A header that ends within a field's value, and so parses | Both inputs must get a close without a byte |
+| `TestPausedGatewayRefusesOnlyAConflictingWriteInFormat1` | The harmless write in format 2 | It is back |
+| `TestLocateNamesTheNodesThatHoldIntactCopies` | That an empty list of nodes is `[]` in JSON | It checks that with all data nodes down |
+| `TestRollbackOfAllMembersStopsClusterUntilResolved` | Its new branch grows by checksum entries instead of 60 commands, and nothing showed that it outgrows the lost one | It appends at least as many entries as that has, and compares the log indexes |
+
+| As strict, or stricter | Why they changed |
+|---|---|
+| `.ci/run`, `scripts/`, the planted bugs, the simulation's `-stop-at` | Every stage remains. The archive's lag has its limit under faults, which replaces `TestArchiveIsAtMostOneSecondBehind` |
+| `test/faults` | It wipes each disk that it replaces, so `--wiped-replaced-disks` is true. The flag removes only the new holder |
+| The counts of blobs and data keys, the padded offsets, `member confirm`, `holesKeepSpace`, the memory budget | They follow an intended change, or correct the test's arithmetic. Each exact comparison stays exact |
+| The former known-bug tests | Each requires the right answer, or a refusal where that is the fix |
+
+`TestReencryptionOfACollectedCopyKeepsTheOrderOfItsUpload` replaced a unit test. With an overlay in which `ReadEffectiveTime` returns the version's own time,
+it read the wrong content in 10 of 10 runs. With the fix it passed 10 of 10.
+The new tests of processes, sockets and disks ran three times or more at a load average of 75 to 95 on 32 cores, and none failed.
+That omits those that need a proxy, MinIO, rclone or a released binary.
+
 ## Limits that remain
 
 - The simulation's leader neither stores a commit's witness on data nodes nor compares signed dates. Other tests cover both, without its random schedules.
 - The backdating tests of the index now run on format 4 only.
 - The signing date test lost the case in which a fast clock steps back and the write succeeds. That write now gets 503, which is a recorded cost.
 - `TestOutageReportOfHungMembersArrivesWithinItsLifetime` passes on its best attempt, so it bounds no worst case.
+- The index's reference model builds the history of tags with the product's own function. `TestAttributeHistoryIsBoundedAndKeepsTheLongestState` checks that function.
+- `TestChangeOfTagsFollowsALargeWriteInProgress` cannot observe that the change is waiting. If load delays that request beyond the test's sleep, it passes without the overlap.
