@@ -54,7 +54,7 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 //
 // The wall time never exceeds the clocks of a majority of the members, and gains on the uptime only as far
 // as a gateway's clock agrees. One host's wrong clock therefore expires nothing early. A sole voter may share
-// its host with that gateway, so its wall time gains only slowly.
+// its host with that gateway, so its wall time gains only slowly beyond its maximum so far.
 func (t *Transaction) advanceClock(step *indexcmd.Maintenance) {
 	command := step.AdvanceClock
 	if command.Uptime <= t.Uptime {
@@ -62,11 +62,14 @@ func (t *Transaction) advanceClock(step *indexcmd.Maintenance) {
 	}
 	t.recordPossibleFork(step.MayHaveForked)
 	elapsed := command.Uptime.Milliseconds() - t.Uptime.Milliseconds()
-	gain := max(0, t.GatewayTime-t.WallTime-elapsed)
 	if step.HasSingleClock && t.Format >= model.Format4 {
-		gain = min(gain, elapsed/singleClockGainDivisor)
+		previous := max(t.WallTime, t.MaxWallTime)
+		gain := min(max(0, t.GatewayTime-previous-elapsed), elapsed/singleClockGainDivisor)
+		t.WallTime = min(command.WallTime, previous+elapsed+gain)
+		t.MaxWallTime = max(previous, t.WallTime)
+	} else {
+		t.WallTime, t.MaxWallTime = min(command.WallTime, max(t.WallTime+elapsed, t.GatewayTime)), 0
 	}
-	t.WallTime = min(command.WallTime, t.WallTime+elapsed+gain)
 	if t.Format >= model.Format4 {
 		t.MinTimestamp = step.LatestWallTime
 		if command.Uptime/time.Second > t.Uptime/time.Second {

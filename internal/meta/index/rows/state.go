@@ -72,6 +72,8 @@ type Header struct {
 	MaxMarkerTime int64 `cbor:"112,keyasint,omitempty"`
 	// MaxHiddenDate bounds the values in TableHiddenDate.
 	MaxHiddenDate int64 `cbor:"152,keyasint,omitempty"`
+	// MaxWallTime is the highest WallTime since the group has had one voter, or zero if it has several.
+	MaxWallTime int64 `cbor:"153,keyasint,omitempty"`
 	// ForkTime, unless zero, is the LeaderTime before the first term in which the log may have forked.
 	ForkTime int64 `cbor:"151,keyasint,omitempty"`
 }
