@@ -1,8 +1,6 @@
 package apply
 
 import (
-	"encoding/binary"
-
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
 )
@@ -16,7 +14,7 @@ func (t *Transaction) isDateShared(key keyState, object *model.Object) bool {
 	case key.current != nil && key.current.ModifiedAt/millisecondsPerSecond == date:
 		return true
 	}
-	return date <= t.MaxHiddenDate && date == t.ReadHiddenDate(key.ObjectKey)
+	return date <= t.MaxHiddenDate && t.ReadHiddenDate(key.ObjectKey).MatchesKey(key.ObjectKey, date)
 }
 
 // recordHiddenDate precedes a delete of the current object of key, if it has one.
@@ -25,8 +23,11 @@ func (t *Transaction) recordHiddenDate(key keyState) {
 		return
 	}
 	date := key.current.ModifiedAt / millisecondsPerSecond
-	if date >= t.selectTimestamp(0)/millisecondsPerSecond {
-		t.setRow(rows.EncodeHiddenDateKey(key.ObjectKey), binary.AppendUvarint(nil, uint64(date)))
+	if date < t.selectTimestamp(0)/millisecondsPerSecond {
+		return
+	}
+	if row := t.ReadHiddenDate(key.ObjectKey); !row.MatchesKey(key.ObjectKey, date) {
+		t.setRow(rows.EncodeHiddenDateKey(key.ObjectKey), row.EncodeWithKey(key.ObjectKey, date))
 		t.MaxHiddenDate = max(t.MaxHiddenDate, date)
 	}
 }
