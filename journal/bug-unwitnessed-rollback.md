@@ -33,17 +33,18 @@ but not synced would not survive the power loss that makes a disk with a volatil
 **Cause.** The wait for witnesses was a timeout, after which silence counted as evidence.
 
 **Fix.** A member answers in a term only after it has confirmed that term (`metanode/rollback_check.go`): a majority has run since an earlier confirmation, or
-the silent data nodes cannot hold both copies of a witness, or an operator has run `member confirm`. The two copies are now in different failure domains.
+the silent data nodes are a failure that the store must tolerate, or an operator has run `member confirm`. A witness goes to more nodes than such a failure takes.
 
-**Cost.** If a majority of the members restarts while data nodes in two domains fail, the group refuses until they return or an operator confirms.
-Each election takes one more round trip between the members. With two racks, a commit waits for a node in each.
+**Cost.** If a majority of the members restarts while at least N data nodes in several domains fail, the group refuses until they return or an operator confirms.
+Each election takes one more round trip between the members. A stricter first version [stopped the store with two dead disks](bug-restart-waits-for-two-dead-disks.md), and [failed deletes with one](bug-hung-rack-fails-commits.md).
 
 **Alternatives.** Counting nodes instead of domains is simpler, but one host with two disks that does not boot after a power loss would stop the store.
 A failing `/readyz` would block every deployment that starts its data nodes after the members are ready.
 
-**What remains.** If all domains but one were down while the lost entries were committed, and only that one is down after the rollback, the group serves.
-Every running process then has the state that it would have with intact disks and one dead domain, so no rule can refuse the first case and serve the second.
+**What remains.** If the witness of the lost entries reached fewer than N nodes or only one domain, and those nodes are down after the rollback, the group serves.
+Every running process then has the state that it would have with intact disks and those nodes dead, so no rule can refuse the first case and serve the second.
 Refusing all writes while only one domain is up would break P6.
 
 **Test.** `TestRolledBackGroupRefusesWhileAllWitnessesAreDown`, `TestOperatorConfirmsAGroupWhoseWitnessesStayDown`, `TestWitnessRoundWaitsForASecondRack`,
-`TestRestartedGroupWaitsForAllRacksButOne`. `TestKnownBugRollbackIsUnnoticedIfOnlyUninformedNodesReturn` shows what remains.
+`TestRestartedGroupWaitsOnlyBeyondItsFaultTolerance`. `TestKnownBugRollbackIsUnnoticedIfOnlyUninformedNodesReturn` and
+`TestKnownBugRollbackIsUnnoticedIfBothWitnessesStayDown` show what remains.

@@ -66,6 +66,19 @@ func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Cl
 		service = statusapi.Service{State: statusapi.ServiceUnknown, Reason: "no metadata node answers this host"}
 		downRemedy = "check --meta and the network, or " + downRemedy
 	}
+	mayServeReads := false
+	if _, details, isWaiting := strings.Cut(cause.Error(), wire.RollbackCheckReason); isWaiting {
+		service.Reason = "the restarted metadata group waits for data nodes, or for 'photostore member confirm'"
+		silentNodes, _, _ := strings.Cut(details, ";")
+		status.Advice = append(status.Advice, statusapi.Advice{
+			Problem: wire.RollbackCheckReason + silentNodes,
+			Remedy:  "start them, or confirm that no metadata disk was rolled back",
+			Command: "photostore member confirm",
+		})
+	} else {
+		// A majority answers lookups without a leader.
+		mayServeReads = 2*len(namesByState["up"]) > len(status.MetaNodes)
+	}
 	addAdvice("fenced", "have stopped because their history has forked or was rolled back",
 		"erase nothing, and compare the histories", "photostore member history")
 	addAdvice("down", "do not answer", downRemedy, "")
@@ -77,8 +90,7 @@ func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Cl
 		status.Advice = []statusapi.Advice{{Problem: cause.Error(), Remedy: "read the logs of the metadata nodes"}}
 	}
 	status.Clients = statusapi.ClientService{Reads: service, Writes: service}
-	if 2*len(namesByState["up"]) > len(status.MetaNodes) {
-		// A majority answers lookups without a leader.
+	if mayServeReads {
 		status.Clients.Reads.State = statusapi.ServiceUnknown
 	}
 	return status

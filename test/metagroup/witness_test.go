@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -82,16 +83,17 @@ func TestShortRollbackOfAllMembersIsNoticed(t *testing.T) {
 }
 
 // waitForRollbackCheck waits until `status` is refused because the data nodes of silentNames have not reported.
-func waitForRollbackCheck(t *testing.T, cluster *harness.Cluster, silentNames string) {
+func waitForRollbackCheck(t *testing.T, cluster *harness.Cluster, silentNames string) (output string) {
 	t.Helper()
 	harness.WaitUntil(t, func() error {
 		result := cluster.TryRun("status")
 		require.NotZero(t, result.ExitCode, result.Stdout)
-		if output := result.Stdout + result.Stderr; !strings.Contains(output, "silent ("+silentNames+")") {
+		if output = result.Stdout + result.Stderr; !strings.Contains(output, "silent ("+silentNames+")") {
 			return errors.New(output)
 		}
 		return nil
 	})
+	return output
 }
 
 // The data nodes hold the witness of the DELETE, and start late. An empty disk under a known name is no witness.
@@ -114,16 +116,32 @@ func TestRolledBackGroupRefusesWhileAllWitnessesAreDown(t *testing.T) {
 	waitForHistories(t, cluster, "fenced", 1)
 }
 
-func TestOperatorConfirmsAGroupWhoseWitnessesStayDown(t *testing.T) {
+func TestRestartedGroupServesReadsFromOneOfThreeDataNodes(t *testing.T) {
 	cluster := startForkCluster(t, 3)
 	bucket := cluster.CreateBucket("photos")
 	bucket.PutRandomObject("photo", 100)
 	cluster.KillAll()
 	cluster.Start(append(cluster.ListNames(harness.RoleMeta), "gateway-1", "data-1")...)
-	waitForRollbackCheck(t, cluster, "data-2, data-3")
+	harness.WaitUntil(t, func() error {
+		_, err := bucket.GetObject(t.Context(), "photo")
+		return err
+	})
+}
+
+func TestOperatorConfirmsAGroupWhoseWitnessesStayDown(t *testing.T) {
+	cluster := startForkCluster(t, 3)
+	bucket := cluster.CreateBucket("photos")
+	bucket.PutRandomObject("photo", 100)
+	cluster.KillAll()
+	cluster.Start(append(cluster.ListNames(harness.RoleMeta), "gateway-1")...)
+	output := waitForRollbackCheck(t, cluster, "data-1, data-2, data-3")
+	require.Contains(t, output, "waits for data nodes, or for 'photostore member confirm'")
+	require.NotContains(t, output, "no leader")
+	cluster.Run("backup", "--allow-stale", filepath.Join(t.TempDir(), "backup"))
 
 	cluster.Run("member", "confirm")
 	cluster.WaitForState("data-3", "down")
+	cluster.Start("data-1")
 	cluster.WaitForReadiness("gateway-1", "data-1")
 	_, err := bucket.GetObject(t.Context(), "photo")
 	require.NoError(t, err)
@@ -132,26 +150,37 @@ func TestOperatorConfirmsAGroupWhoseWitnessesStayDown(t *testing.T) {
 // Only data-3 was up for the DELETE, and only it stays down. The rolled-back member cannot tell that from an
 // intact disk and one dead data node, with which it must serve.
 func TestKnownBugRollbackIsUnnoticedIfOnlyUninformedNodesReturn(t *testing.T) {
+	knownbug.ExpectFailure(t, checkRollbackWithUninformedNodes(t, "data-1", "data-2"))
+}
+
+// The member must also serve reads with an intact disk and two dead data nodes.
+func TestKnownBugRollbackIsUnnoticedIfBothWitnessesStayDown(t *testing.T) {
+	knownbug.ExpectFailure(t, checkRollbackWithUninformedNodes(t, "data-1"))
+}
+
+// checkRollbackWithUninformedNodes rolls back a DELETE that the data nodes of names have missed, and restarts only
+// those. It returns an error if the object is listed.
+func checkRollbackWithUninformedNodes(t *testing.T, names ...string) error {
 	cluster := startForkCluster(t, 1)
 	bucket := cluster.CreateBucket("photos")
 	bucket.PutRandomObject("deleted", 100)
 	cluster.Pause("meta-1")
-	cluster.Kill("data-1", "data-2")
+	cluster.Kill(names...)
 	oldDisk := copyRunningDisk(cluster, "meta-1")
-	cluster.WaitForState("data-1", "down")
-	cluster.WaitForState("data-2", "down")
+	for _, name := range names {
+		cluster.WaitForState(name, "down")
+	}
 	require.NoError(t, bucket.DeleteObject(t.Context(), "deleted"))
 	cluster.KillAll()
 	cluster.RollBackDisk("meta-1", oldDisk)
-	cluster.Start("meta-1", "gateway-1", "data-1", "data-2")
-	cluster.WaitForReadiness("meta-1", "gateway-1")
+	cluster.Start(append([]string{"meta-1", "gateway-1"}, names...)...)
+	cluster.WaitForReadiness(append([]string{"meta-1", "gateway-1"}, names...)...)
 
-	var violation error
 	listing, err := bucket.Client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &bucket.Name})
 	if err == nil && len(listing.Contents) > 0 {
-		violation = errors.New("a listing has the object whose DELETE was acknowledged")
+		return errors.New("a listing has the object whose DELETE was acknowledged")
 	}
-	knownbug.ExpectFailure(t, violation)
+	return nil
 }
 
 func TestDeleteIsNotAcknowledgedWithoutWitness(t *testing.T) {

@@ -32,3 +32,6 @@ func (r *StoreWitnessRequest) Supersedes(known model.Witness) bool {
 	offered := r.State.Witness
 	return known.Group == offered.Group && (known.Term == offered.Term || known == r.CheckedWitness)
 }
+
+// RollbackCheckReason is part of each refusal by a group that waits for data nodes or for MethodConfirmLog.
+const RollbackCheckReason = "the restarted metadata group cannot rule out a rollback of its disks"

@@ -31,8 +31,8 @@ const (
 //
 //  1. A majority of the members follow that term's leader, and each has confirmed a term since its process
 //     started. A disk is rolled back only between two processes.
-//  2. The leader has compared its log with the witnesses of so many data nodes that the others cannot hold
-//     all copies of a witness (see witnessDomains).
+//  2. The leader has compared its log with the witnesses of all data nodes, except a set whose failure
+//     the store must tolerate (see witnessDomains). That misses a witness whose round reached no other node.
 //  3. An operator has chosen the log, by init, a restore, a resolution or MethodConfirmLog.
 //  4. Another member has confirmed that term.
 //
@@ -154,9 +154,9 @@ func (c *rollbackCheck) checkDataNodes(term uint64) error {
 		return nil
 	}
 	return model.Errorf(model.CodeUnavailable,
-		"the metadata group has restarted, and cannot rule out a rollback of its disks while %d data nodes are silent "+
-			"(%s); start them, or run 'photostore member confirm' if no metadata disk was rolled back",
-		len(names), strings.Join(names[:min(len(names), maxListedNodeCount)], ", "))
+		"%s while %d data nodes are silent (%s); start them, or run 'photostore member confirm' "+
+			"if no metadata disk was rolled back",
+		wire.RollbackCheckReason, len(names), strings.Join(names[:min(len(names), maxListedNodeCount)], ", "))
 }
 
 // assessFork returns the leader's value of indexcmd.Maintenance.MayHaveForked.
@@ -179,7 +179,7 @@ func (c *rollbackCheck) assessFork() *bool {
 	return new(false)
 }
 
-// listAwaitedNodes returns the names of the unchecked data nodes, if they may hold all copies of a witness.
+// listAwaitedNodes returns the names of the unchecked data nodes, if the store need not serve without them.
 // The nodes that placementMap has as down may have returned in a lost entry, so they count until one node is checked.
 func listAwaitedNodes(placementMap *ring.Map, isChecked func(*ring.Node) bool) (names []string) {
 	var addresses []string
@@ -193,7 +193,8 @@ func listAwaitedNodes(placementMap *ring.Map, isChecked func(*ring.Node) bool) (
 			names, addresses = append(names, node.Name), append(addresses, node.Address)
 		}
 	}
-	if hasCheckedNode && newWitnessDomains(placementMap).countDomains(addresses) < countRequiredCopies(placementMap) {
+	domains := newWitnessDomains(placementMap, func(node *ring.Node) bool { return isNodeUp(node) || isChecked(node) })
+	if hasCheckedNode && !domains.exceedsFaultTolerance(addresses) {
 		return nil
 	}
 	slices.Sort(names)

@@ -24,9 +24,10 @@ import (
 )
 
 const (
-	// A round keeps witnessFanout calls going, and ends when witnessCopyCount witnessDomains have stored the witness.
-	witnessFanout    = 3
+	// witnessCopyCount is the number of copies without which a round fails. See countRequiredCopies.
 	witnessCopyCount = 2
+	// witnessSpreadTimeout bounds the wait of a round for more than the required copies.
+	witnessSpreadTimeout = 250 * time.Millisecond
 	// witnessHedgeDelay is the wait after which a round calls one more node.
 	witnessHedgeDelay = 50 * time.Millisecond
 	// witnessTimeout bounds a round and each of its calls. A shorter bound would discard the answers of slow disks
@@ -48,6 +49,7 @@ var (
 // disks that are rolled back then meet a witness of every acknowledged write, whichever processes have crashed.
 //
 // One round runs at a time, on nodes drawn at random, and covers all commits that were applied before it began.
+// It seeks so many copies that every tolerated failure leaves one, but the nodes for that may have failed themselves.
 // If it reaches too few nodes, S3 clients and operators get no acknowledgement, although their commands take effect.
 type witnessWriter struct {
 	node      *node
@@ -195,7 +197,7 @@ func (w *witnessWriter) listCandidates(placementMap *ring.Map) (addresses []stri
 
 func (w *witnessWriter) getDomains(placementMap *ring.Map) witnessDomains {
 	if placementMap != w.domainsMap {
-		w.domains, w.domainsMap = newWitnessDomains(placementMap), placementMap
+		w.domains, w.domainsMap = newWitnessDomains(placementMap, isNodeUp), placementMap
 	}
 	return w.domains
 }
@@ -249,12 +251,13 @@ type witnessRound struct {
 	conflict, shortage error
 
 	ctx        context.Context
+	startedAt  time.Time
 	state      indexquery.State
 	candidates []string
 	// calledAddresses are those of the nodes that have stored the witness or have a call of this round in flight.
 	calledAddresses, storedAddresses []string
 	domains                          witnessDomains
-	// storedCount is the number of domains of storedAddresses.
+	// storedCount is the number of nodes at storedAddresses that are up.
 	inFlightCount, storedCount int
 	requiredCount              int
 	lastErr                    error
@@ -264,7 +267,7 @@ func (r *witnessRound) run(ctx context.Context) {
 	defer close(r.done)
 	w := r.writer
 	placementMap := w.getMap()
-	r.ctx, r.state = ctx, w.node.addGroupStatus(w.node.index.GetState())
+	r.ctx, r.startedAt, r.state = ctx, time.Now(), w.node.addGroupStatus(w.node.index.GetState())
 	if r.state.Format < model.Format4 || placementMap == nil {
 		return
 	}
@@ -277,7 +280,7 @@ func (r *witnessRound) run(ctx context.Context) {
 	}
 	requiredCount := r.updateRequiredCount()
 	if r.conflict = cmp.Or(r.conflict, ctx.Err()); r.conflict == nil && r.storedCount < requiredCount {
-		r.shortage = fmt.Errorf("data nodes in %d failure domains stored the witness of the commit, expected %d: %w",
+		r.shortage = fmt.Errorf("%d data nodes stored the witness of the commit, expected %d: %w",
 			r.storedCount, requiredCount, cmp.Or(r.lastErr, err, errNoWitnessCandidate))
 		w.shortageLog.Do(func() { w.node.logger.Warn("acknowledging no changes", "error", r.shortage) })
 	}
@@ -287,14 +290,25 @@ func (r *witnessRound) run(ctx context.Context) {
 func (r *witnessRound) updateRequiredCount() int {
 	if placementMap := r.writer.getMap(); placementMap != nil {
 		r.requiredCount, r.domains = countRequiredCopies(placementMap), r.writer.getDomains(placementMap)
-		r.storedCount = r.domains.countDomains(r.storedAddresses)
+		r.storedCount = r.domains.countNodes(r.storedAddresses)
 	}
 	return r.requiredCount
 }
 
+func (r *witnessRound) hasEnoughCopies() bool {
+	switch {
+	case r.storedCount < r.requiredCount:
+		return false
+	case r.domains.exceedsFaultTolerance(r.storedAddresses) || time.Since(r.startedAt) >= witnessSpreadTimeout:
+		return true
+	}
+	return r.storedCount >= r.domains.replicaCount &&
+		!r.domains.spansDomains(slices.Concat(r.calledAddresses, r.candidates))
+}
+
 func (r *witnessRound) StartAttempts(reporter hedge.Reporter[witnessOutcome], isLate bool) (time.Duration, error) {
 	if isLate {
-		if r.updateRequiredCount(); r.storedCount >= r.requiredCount {
+		if r.updateRequiredCount(); r.hasEnoughCopies() {
 			return 0, errEnoughWitnesses
 		}
 	}
@@ -304,7 +318,9 @@ func (r *witnessRound) StartAttempts(reporter hedge.Reporter[witnessOutcome], is
 			return slices.Contains(r.calledAddresses, address)
 		})
 	}
-	for ; len(r.candidates) > 0 && (isLate || len(r.calledAddresses) < witnessFanout); isLate = false {
+	// With one spare call, a single slow node delays no round.
+	fanout := max(r.domains.replicaCount, witnessCopyCount) + 1
+	for ; len(r.candidates) > 0 && (isLate || len(r.calledAddresses) < fanout); isLate = false {
 		address := r.takeCandidate()
 		r.inFlightCount++
 		r.calledAddresses = append(r.calledAddresses, address)
@@ -339,11 +355,11 @@ func (r *witnessRound) AcceptOutcome(outcome witnessOutcome) bool {
 	r.conflict, r.lastErr = outcome.conflict, cmp.Or(outcome.callErr, r.lastErr)
 	if outcome.callErr == nil {
 		r.storedAddresses = append(r.storedAddresses, outcome.address)
-		r.storedCount = r.domains.countDomains(r.storedAddresses)
+		r.storedCount = r.domains.countNodes(r.storedAddresses)
 	} else {
 		r.calledAddresses = slices.DeleteFunc(r.calledAddresses, func(called string) bool {
 			return called == outcome.address
 		})
 	}
-	return r.conflict != nil || r.storedCount == witnessCopyCount || r.inFlightCount+len(r.candidates) == 0
+	return r.conflict != nil || r.hasEnoughCopies() || r.inFlightCount+len(r.candidates) == 0
 }

@@ -6,23 +6,23 @@ import (
 	"photostore/internal/cluster/ring"
 )
 
-// witnessDomains separates the copies of a witness, so that a group can restart while one failure domain is silent.
-// A domain is a rack if the nodes that take writes are in several, else a host if they are on several, else a node.
+// witnessDomains relates sets of data nodes to the failures that the store must tolerate (promise P6).
+// A domain is a rack if the nodes that are up are in several, else a host if they are on several, else a node.
 type witnessDomains struct {
-	// upNodes holds the nodes that can store a witness, by address.
+	// upNodes holds the nodes that can store a witness, by address. The methods ignore all other addresses.
 	upNodes      map[string]*ring.Node
 	isSameDomain func(a, b *ring.Node) bool
+	replicaCount int
 }
 
-func newWitnessDomains(placementMap *ring.Map) witnessDomains {
-	domains := witnessDomains{upNodes: map[string]*ring.Node{}}
-	var writableNodes []*ring.Node
+func isNodeUp(node *ring.Node) bool { return !node.Health.IsDown }
+
+func newWitnessDomains(placementMap *ring.Map, isUp func(*ring.Node) bool) witnessDomains {
+	domains := witnessDomains{upNodes: map[string]*ring.Node{}, replicaCount: placementMap.GetReplicaCount()}
+	var addresses []string
 	for node := range placementMap.Nodes() {
-		if canStoreWitness(node.State) && !node.Health.IsDown {
-			domains.upNodes[node.Address] = node
-		}
-		if node.IsMember() && node.CanStore() && !node.Health.IsSlow {
-			writableNodes = append(writableNodes, node)
+		if canStoreWitness(node.State) && isUp(node) {
+			domains.upNodes[node.Address], addresses = node, append(addresses, node.Address)
 		}
 	}
 	for _, isSameDomain := range []func(a, b *ring.Node) bool{
@@ -30,9 +30,7 @@ func newWitnessDomains(placementMap *ring.Map) witnessDomains {
 		func(a, b *ring.Node) bool { return a.GetHostKey() == b.GetHostKey() },
 		func(a, b *ring.Node) bool { return a.ID == b.ID },
 	} {
-		domains.isSameDomain = isSameDomain
-		isElsewhere := func(node *ring.Node) bool { return !isSameDomain(node, writableNodes[0]) }
-		if slices.ContainsFunc(writableNodes, isElsewhere) {
+		if domains.isSameDomain = isSameDomain; domains.spansDomains(addresses) {
 			break
 		}
 	}
@@ -47,13 +45,30 @@ func (d witnessDomains) addsDomain(address string, others []string) bool {
 	})
 }
 
-// countDomains returns the number of domains in which a node at one of addresses is up, at most witnessCopyCount.
-func (d witnessDomains) countDomains(addresses []string) int {
-	var distinct []string
+// spansDomains reports whether the nodes at addresses are in more than one domain.
+func (d witnessDomains) spansDomains(addresses []string) bool {
+	var first *ring.Node
 	for _, address := range addresses {
-		if len(distinct) < witnessCopyCount && d.addsDomain(address, distinct) {
-			distinct = append(distinct, address)
+		if node := d.upNodes[address]; first == nil {
+			first = node
+		} else if node != nil && !d.isSameDomain(first, node) {
+			return true
 		}
 	}
-	return len(distinct)
+	return false
+}
+
+func (d witnessDomains) countNodes(addresses []string) (count int) {
+	for _, address := range addresses {
+		if d.upNodes[address] != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// exceedsFaultTolerance is false if the store must serve without the nodes at addresses: they are fewer than
+// replicaCount, or in one domain.
+func (d witnessDomains) exceedsFaultTolerance(addresses []string) bool {
+	return d.countNodes(addresses) >= d.replicaCount && d.spansDomains(addresses)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/ring/ringtest"
@@ -37,6 +39,7 @@ func TestWitnessRoundCallsARestartedNodeAgain(t *testing.T) {
 			return witnessOutcome{}
 		}
 		round := &witnessRound{writer: writer, ctx: ctx, candidates: writer.listCandidates(placementMap)}
+		round.startedAt = startedAt.Add(-witnessSpreadTimeout) // The round waits only for the required copies.
 		round.updateRequiredCount()
 		_, err := writer.runner.Run(ctx, round)
 		require.NoError(t, err)
@@ -55,32 +58,59 @@ func newTwoRackMap(t *testing.T) (*ring.Map, []ring.Registration) {
 	return ringtest.NewMap(t, 16, 3, nodes), nodes
 }
 
-func TestWitnessRoundWaitsForASecondRack(t *testing.T) {
-	placementMap, nodes := newTwoRackMap(t)
+// runWitnessRound returns the addresses that stored a witness and the duration of the round, if each node's
+// sync takes its value in delays.
+func runWitnessRound(
+	t *testing.T, placementMap *ring.Map, delays map[string]time.Duration,
+) (addresses []string, duration time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		writer := &witnessWriter{callCounts: map[string]int{}, getMap: func() *ring.Map { return placementMap }}
-		writer.callNode = func(_ context.Context, address string, _ indexquery.State) witnessOutcome {
-			if address == nodes[5].Address {
-				time.Sleep(time.Second)
-			}
-			return witnessOutcome{}
+		writer.callNode = func(ctx context.Context, address string, _ indexquery.State) witnessOutcome {
+			return witnessOutcome{callErr: wait.Sleep(ctx, delays[address])}
 		}
-		round := &witnessRound{writer: writer, ctx: t.Context(), candidates: writer.listCandidates(placementMap)}
+		round := &witnessRound{
+			writer: writer, ctx: t.Context(), startedAt: time.Now(), candidates: writer.listCandidates(placementMap),
+		}
 		round.updateRequiredCount()
-		_, err := writer.runner.Run(t.Context(), round)
-		require.NoError(t, err)
-		require.Contains(t, round.storedAddresses, nodes[5].Address)
+		if _, err := writer.runner.Run(t.Context(), round); err != nil {
+			require.ErrorIs(t, err, errEnoughWitnesses)
+		}
+		addresses, duration = round.storedAddresses, time.Since(round.startedAt)
 	})
+	return addresses, duration
 }
 
-func TestRestartedGroupWaitsForAllRacksButOne(t *testing.T) {
+func TestWitnessRoundWaitsForASecondRack(t *testing.T) {
 	placementMap, nodes := newTwoRackMap(t)
-	listAwaited := func(silentNodes []ring.Registration) []string {
-		return listAwaitedNodes(placementMap,
-			func(node *ring.Node) bool { return !slices.Contains(silentNodes, node.Registration) })
+	delays := map[string]time.Duration{nodes[5].Address: witnessSpreadTimeout - time.Millisecond}
+	addresses, _ := runWitnessRound(t, placementMap, delays)
+	require.Contains(t, addresses, nodes[5].Address)
+}
+
+func TestWitnessRoundEndsWithoutAHungRack(t *testing.T) {
+	placementMap, nodes := newTwoRackMap(t)
+	addresses, duration := runWitnessRound(t, placementMap, map[string]time.Duration{nodes[5].Address: time.Minute})
+	require.Len(t, addresses, 5)
+	require.Equal(t, witnessSpreadTimeout, duration)
+}
+
+// For every set of silent nodes: the group serves if P6 demands it, and then a node with the witness has reported.
+func TestRestartedGroupWaitsOnlyBeyondItsFaultTolerance(t *testing.T) {
+	placementMap, nodes := newTwoRackMap(t)
+	witnessAddresses, duration := runWitnessRound(t, placementMap, nil)
+	require.Zero(t, duration)
+	const secondRackMask = 1 << 5
+	for silentMask := range uint(1) << len(nodes) {
+		hasReported := func(address string) bool {
+			index := slices.IndexFunc(nodes, func(node ring.Registration) bool { return node.Address == address })
+			return silentMask>>index&1 == 0
+		}
+		names := listAwaitedNodes(placementMap, func(node *ring.Node) bool { return hasReported(node.Address) })
+		if silentCount := bits.OnesCount(silentMask); silentCount < 3 || silentMask&secondRackMask == 0 {
+			require.Empty(t, names, "silent nodes %06b", silentMask)
+			require.True(t, slices.ContainsFunc(witnessAddresses, hasReported), "silent nodes %06b", silentMask)
+		} else {
+			require.Len(t, names, silentCount, "silent nodes %06b", silentMask)
+		}
 	}
-	require.Empty(t, listAwaited(nodes[:5]))
-	require.Empty(t, listAwaited(nodes[5:]))
-	require.Equal(t, []string{nodes[4].Name, nodes[5].Name}, listAwaited(nodes[4:]))
-	require.Len(t, listAwaited(nodes), len(nodes))
 }
