@@ -14,8 +14,7 @@ names the version. Its own `Last-Modified` stays valid, so a client that has jus
 
 **Two objects of one second** give the client the same date, so the store receives the same request for both. The later one now has a flag, and its own date then counts
 as modified. The index keeps the date of an object that is deleted within its second in a row that keys share, so that a new object of that key gets the flag too.
-The cost: for such an object, a client that sends the `Last-Modified` that it has just read gets no 304, and gets 412 for `If-Unmodified-Since`. Each such delete also flags
-one in 262,144 of the other keys that are written in that second.
+The cost: for such an object, a client that sends the `Last-Modified` that it has just read gets no 304, and gets 412 for `If-Unmodified-Since`.
 
 The earlier of two such versions gets the flag when the removal of the later one makes it current. It lacks the flag if the later one was removed while noncurrent.
 A first version set that flag before format 4 too, and the members diverged in `TestRollingUpgradeKeepsEveryAnswerRight`.
