@@ -33,7 +33,7 @@ All four pass, so no change had hidden a bug.
 - The console test still clicks with the mouse and checks the same text. `TestKnownBugReencryptedUploadReturnsAgainFromALateDisk` repeats only its setup, until its precondition holds. Both are as strict.
 - `test/faults` is as strict: `TamperWithSyncs` moved to the harness with the same strace arguments, delays and random draws.
 
-## From d4b8ba7 to 0b9a8de, read by a third reviewer
+## From d4b8ba7 to bdb21cc, read by a third reviewer
 
 Five tests had lost a check. The product passes each restored one.
 
@@ -54,7 +54,7 @@ Five tests had lost a check. The product passes each restored one.
 
 `TestReencryptionOfACollectedCopyKeepsTheOrderOfItsUpload` replaced a unit test. With an overlay in which `ReadEffectiveTime` returns the version's own time,
 it read the wrong content in 10 of 10 runs. With the fix it passed 10 of 10.
-The new tests of processes, sockets and disks ran three times or more at a load average of 75 to 95 on 32 cores, and none failed.
+Up to 0b9a8de, the new cluster tests and most new tests of sockets and disks ran three times or more at a load average of 75 to 95 on 32 cores, and none failed.
 That omits those that need a proxy, MinIO, rclone or a released binary.
 
 ## Limits that remain
@@ -65,3 +65,6 @@ That omits those that need a proxy, MinIO, rclone or a released binary.
 - `TestOutageReportOfHungMembersArrivesWithinItsLifetime` passes on its best attempt, so it bounds no worst case.
 - The index's reference model builds the history of tags with the product's own function. `TestAttributeHistoryIsBoundedAndKeepsTheLongestState` checks that function.
 - `TestChangeOfTagsFollowsALargeWriteInProgress` cannot observe that the change is waiting. If load delays that request beyond the test's sleep, it passes without the overlap.
+- CI has HAProxy 2.6, so it does not reach the assertions of `TestKnownBugHAProxyReadsTheRestOfAnUploadWhoseGatewayDied` for HAProxy 3.0.
+- 17a18a2 gave up part of the rollback check for availability, and its tests followed. A witness round waits for a second rack only until `witnessSpreadTimeout`,
+  and a restarted group serves with two of three data nodes silent. `TestKnownBugRollbackIsUnnoticedIfBothWitnessesStayDown` shows the loss that this allows.
