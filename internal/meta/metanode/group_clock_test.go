@@ -1,6 +1,7 @@
 package metanode
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"photostore/internal/cluster/arrivals"
 	"photostore/internal/cluster/wire"
+	"photostore/test/knownbug"
 )
 
 func TestMinorityOfWrongClocksCannotAgeAnObject(t *testing.T) {
@@ -54,5 +56,27 @@ func TestLastReadingOfAStoppedMemberDecidesBetweenTwoClocks(t *testing.T) {
 		clock := newGroupClock(now, history.estimateReadings(now, "leader", "other"), 3)
 		clock.limitLatest(history.estimateReadings(now, "leader", "other", "stopped"), 3)
 		require.Equal(t, &groupClock{now, test.earliest, correct}, clock, "%+v", test)
+	}
+}
+
+// The leader has no third reading, because the group has two voters, or the third stopped before the leader started.
+func TestKnownBugFastClockWinsWithoutAThirdReading(t *testing.T) {
+	for _, voterCount := range []int{2, 3} {
+		t.Run(fmt.Sprint(voterCount, " voters"), func(t *testing.T) {
+			now := time.Now()
+			var history clockHistory
+			history.samples.Store("leader", clockSample{now.UnixMilli(), now})
+			history.samples.Store("fast", clockSample{now.Add(2 * time.Hour).UnixMilli(), now})
+			clock := newGroupClock(now, history.estimateReadings(now, "leader", "fast"), voterCount)
+			voters := []string{"leader", "fast", "stopped"}[:voterCount]
+			clock.limitLatest(history.estimateReadings(now, voters...), voterCount)
+			earliest, latest := clock.readBounds(now)
+			require.False(t, earliest.After(now), "lifecycle rules must not follow the fast clock")
+			var violation error
+			if latest.After(now) {
+				violation = fmt.Errorf("the minimum timestamp is %v in the future", latest.Sub(now).Round(time.Second))
+			}
+			knownbug.ExpectFailure(t, violation)
+		})
 	}
 }
