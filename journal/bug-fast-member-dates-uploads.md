@@ -16,4 +16,4 @@ monotonic time since. The time by which lifecycle rules delete uses only present
 The gateway's clock cannot decide: it agrees with the earlier reading both if the other member is fast, and if it shares a slow host with a member.
 Believing it in the second case lets lifecycle rules destroy new objects, whereas `undo` destroys nothing.
 
-**Test.** `TestLastReadingOfAStoppedMemberDecidesBetweenTwoClocks`.
+**Test.** `TestLastReadingOfAStoppedMemberDecidesBetweenTwoClocks`. `TestKnownBugFastClockWinsWithoutAThirdReading` shows what remains.

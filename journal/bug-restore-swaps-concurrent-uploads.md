@@ -9,7 +9,13 @@
 **Fix of the loss.** [Replaced objects no longer expire](bug-refused-upload-of-an-old-release.md). The copy back lists a key as `concurrent` if its last upload arrived less than
 a second after the previous one was written. By invariant I6, the previous one cannot have overtaken a later arrival. Quick sequential uploads are listed too.
 
-**What remains.** The swap. Both orders of commits leave the same records, so no rule of salvage can prevent it. The gateway would have to store a further record with the
-version ID before it acknowledges an overlapping write. That has not been tried.
+**What remains.** The swap. Both orders of commits leave the same records, so no rule of salvage can prevent it.
+
+**Failed attempt.** The manifest stored the time of its descriptor, and the index refused a PUT whose time did not follow the current version's. The gateway then sealed and stored
+its last blob again with a new time, and salvage took a request's newest last blob. No key of 300 was swapped, against 25 without the change. But each repetition counts towards the
+250 ms of invariant I6. With 32 clients that wrote 100 kB to one key and no fault, 22, 2 and 11 of 640 PUTs got 503 in three runs, against none. It was removed, because it
+refuses plain use, whereas the swap needs the loss of the index, is reported and keeps both uploads. It did not cover completions, backdated writes or a delete between the commits.
+
+**Not tried.** A record of the order that the gateway stores after the commit. It [is collected](bug-failed-upload-copied-back.md) unless a second commit names it.
 
 **Tests.** `TestRestoreNamesAKeyWithConcurrentUploadsAndKeepsBoth` in test/salvage. `TestKnownBugRestoreSwapsConcurrentUploads` in internal/ops/salvage is expected to fail.

@@ -12,4 +12,7 @@
 
 **Cost.** If two retirements were cancelled after the backup and both nodes are down, their uploads are `incomplete` [until one returns](bug-incomplete-after-late-disks.md).
 
+**What remains.** With a backup from before format 4, such uploads still return. Take a backup directly after the upgrade.
+`TestKnownBugRetiredNodesOfAnOldBackupReviveACollectedUpload` in test/upgrade shows it.
+
 **Test.** `TestNodesThatRetiredBeforeTheBackupExplainNoMissingCopy` in test/salvage.

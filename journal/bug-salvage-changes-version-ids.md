@@ -10,6 +10,10 @@
 **Failed attempt.** The gateway stored the ID in [a further blob after each commit](bug-failed-upload-copied-back.md), and the copy back linked the version under it. The test passed,
 but that blob is collected after the grace period. It doubles the synced blob writes of every small PUT and helps only the last 15 minutes before the loss, so it was removed.
 
+**Second failed attempt.** In a versioned bucket, every PUT created an internal upload first. Its ID went into the descriptor, and both the commit and the copy back gave it to the version.
+The test passed. But a key's versions are ordered by their IDs, so an upload that another has overtaken needs a new one: with two concurrent clients on each key, a restore still
+changed 15 of 400 IDs. It also adds a commit to each small PUT, and `undo` takes a version with an ID from before its own start for an earlier write, so it could hide a concurrent one. It was removed.
+
 **Not tried.** The public ID could include a random number that the descriptor has too, and resolve to the new version. Every manifest, listing and commit result would need
 that number, and listings would still show another ID.
 

@@ -19,6 +19,11 @@ The undo takes the time of the upload from the receipt that the copy back leaves
 (`TestKnownBugUndoAfterARestoreKeepsAnUploadThatWasInProgress`). The disks are the same whether the commit preceded that time or not. Calling every upload of the
 preceding minute `unknown` would leave the mistakes on those keys in place, which the test below forbids.
 
+**Failed attempt.** The gateway sealed and stored the last blob again, with a new time, whenever its write had taken more than 50 ms. The test of the open bug passed, but the
+interval only became shorter: with the data nodes paused for about 30 ms, the undo selected 10 of 10 uploads before a restore, and none after it. Busy disks also repeat their work:
+32 uploads of 4 MB from 16 clients left 4,110 MB in the cluster's directories instead of 666 MB. It was removed. No bound can be zero, since a blob is durable before its commit
+is proposed. An exact answer needs a record after the commit, which [is collected](bug-failed-upload-copied-back.md) unless a second commit names it.
+
 **Cost:** one lookup for each page of keys, and after a restore one for each version that is newer than the undo's time.
 
 ## Test
