@@ -8,9 +8,9 @@
 
 **Fix.** Partial. The store gives up its reserve file for those pages, and allocates both at once.
 
-**Still open** for a disk without a reserve file: one that holds less than 8 MiB, as in the original case, or has used it up. Freeing 8 KiB should end it.
+**Still open** for a disk without a reserve file: one that holds no blob, that filled up with less than 8 MiB of blobs under an earlier release, as in the original case, or that has used it up. Freeing 8 KiB should end it.
 The only allocated space on such a disk holds its identity or its blobs, where a torn write would lose them. A commit without a witness would hide a rollback.
 
 **Cost.** The disk has less space for its next compaction.
 
-**Test.** `TestFirstProgressOnAFullDiskUsesTheReserve` and `TestKnownBugFullDiskWithoutAReserveStoresNoWitness` in `internal/data/blobstore`.
+**Test.** `TestFirstProgressOnAFullDiskUsesTheReserve`, `TestFirstProgressOfASmallStoreOnAFullDiskUsesTheReserve` and `TestKnownBugFullDiskWithoutAReserveStoresNoWitness` in `internal/data/blobstore`.

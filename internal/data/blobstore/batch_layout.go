@@ -1,13 +1,15 @@
 package blobstore
 
-// Every record is isolated: it shares no block with another. A power loss may destroy the block that is being
-// written, so neither an append nor an erasure may write a block of another record. A hole erases an isolated
-// record without a read or a write.
+// A power loss may destroy the block that is being written, so every batch starts a block. A client's record is
+// isolated: it shares no block with another, and a hole erases it without a read or a write.
+//
+// Consecutive background records of a batch are packed, because their sources may be: padding would make a
+// compaction or a repair need several times the space of small blobs. double_write.go protects their erasure.
 //
 // A direct write takes the data of a large blob from the buffer that received it, without a copy.
 // Direct I/O needs aligned memory at aligned offsets. Large buffers are aligned, so the record is positioned
 // such that its data starts a block. The data's whole blocks are then borrowed from the blob, and only the
-// bytes between them are assembled in the store's own buffer. Any other record starts a block with its header.
+// bytes between them are assembled in the store's own buffer. Such a record is always isolated.
 //
 // Example, with blocks of 4,096 bytes: a batch that starts at 0 has the header of a blob of 300,000 bytes at
 // 4,056. The write has three parts: [0, 4,096) with zeros and the header, 299,008 borrowed bytes, and one
@@ -37,42 +39,9 @@ const maxIsolatedRecords = maxBatchBytes / minDirectBytes
 
 // computeMaxDirectWriteBytes returns the size of the largest direct write, with the padding of its records.
 func computeMaxDirectWriteBytes(fileSystem uncached.Geometry) int64 {
-	return fileSystem.AlignUp(maxBatchBytes) + maxIsolatedRecords*fileSystem.AlignUp(1)
-}
-
-// hasAlignedData reports whether the data of the record at offset starts a block.
-func hasAlignedData(offset int64, fileSystem uncached.Geometry) bool {
-	return fileSystem.AlignUp(offset+segment.HeaderSize) == offset+segment.HeaderSize
-}
-
-// areAlignedRecordsIsolated examines all records of a segment, in order of offset. Releases before 0.3.0
-// isolated none.
-func areAlignedRecordsIsolated(entries []segment.Entry, fileSystem uncached.Geometry) bool {
-	// A corrupt record may overlap later ones, so these are maxima over all earlier records.
-	var end, alignedRecordsEnd int64
-	for _, e := range entries {
-		firstBlock, isAligned := fileSystem.AlignDown(int64(e.Offset)), hasAlignedData(int64(e.Offset), fileSystem)
-		if firstBlock < alignedRecordsEnd || (isAligned && firstBlock < end) {
-			return false
-		}
-		if end = max(end, e.GetEndOffset()); isAligned {
-			alignedRecordsEnd = end
-		}
-	}
-	return true
-}
-
-// areAllRecordsIsolated examines all records of a segment, in order of offset. Releases up to 0.3.0 packed
-// small records.
-func areAllRecordsIsolated(entries []segment.Entry, fileSystem uncached.Geometry) bool {
-	var end int64
-	for _, e := range entries {
-		if fileSystem.AlignDown(int64(e.Offset)) < end {
-			return false
-		}
-		end = e.GetEndOffset()
-	}
-	return true
+	// Packed records end with padding before each large record, before the clients' records and at the batch's end.
+	const maxPackedExtents = maxIsolatedRecords + 2
+	return fileSystem.AlignUp(maxBatchBytes) + (maxIsolatedRecords+maxPackedExtents)*fileSystem.AlignUp(1)
 }
 
 // planWrite returns the layout of the next batch.
@@ -83,15 +52,21 @@ func (w *segmentWriter) planWrite(
 	end := layout.start
 	for index := range batch.requests {
 		blob, record := &batch.requests[index].blob, &layout.records[index]
-		record.offset = end
-		if isDirect && len(blob.Data) >= minDirectBytes {
-			record.offset = fileSystem.AlignUp(end+segment.HeaderSize) - segment.HeaderSize
+		alignsData := isDirect && len(blob.Data) >= minDirectBytes
+		if batch.requests[index].IsBackground && !alignsData {
+			record.offset, end = end, end+int64(blob.GetRecordSize())
+			continue
+		}
+		record.offset = fileSystem.AlignUp(end)
+		if alignsData {
+			record.offset = fileSystem.AlignUp(record.offset+segment.HeaderSize) - segment.HeaderSize
 			if fileSystem.IsAligned(blob.Data) {
 				record.borrowedBytes = int(fileSystem.AlignDown(int64(len(blob.Data))))
 			}
 		}
 		end = fileSystem.AlignUp(record.offset + int64(blob.GetRecordSize()))
 	}
+	end = fileSystem.AlignUp(end)
 	layout.recordsEnd, layout.writeEnd = end, end
 	if !isDirect && zeroFill && end > w.fileSize && end-layout.start < minDirectBytes {
 		// The zeros never exceed the recent small records. A nearly empty store so stays small, and a

@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/catalog"
 	"photostore/internal/data/segment"
 )
 
@@ -54,7 +56,7 @@ func TestErasureKeepsTheNeighborsOfAPackedRecordAtAnAlignedOffset(t *testing.T) 
 		first := generator.generateBlob(1)
 		first.Data = make([]byte, pageSize-segment.HeaderSize-first.GetRecordSize()+1)
 		first.Ref.Size, first.Ref.CRC = uint32(len(first.Data)), model.ComputeCRC(first.Data)
-		require.True(t, hasAlignedData(int64(first.GetRecordSize()), store.directory.geometry))
+		require.Equal(t, pageSize, first.GetRecordSize()+segment.HeaderSize)
 		require.NoError(t, putBlob(store, first))
 		blobs := putBlobs(t, store, generator, 2, 100)
 		deleteBlobs(t, store, blobs[:1])
@@ -67,15 +69,17 @@ func TestErasureKeepsTheNeighborsOfAPackedRecordAtAnAlignedOffset(t *testing.T) 
 // Release 0.2.0 aligned the data of a large record, and let its header and trailer share blocks.
 func TestAlignedRecordThatSharesABlockIsNotIsolated(t *testing.T) {
 	t.Parallel()
-	geometry := openStore(t, Options{FS: vfs.NewMem()}).directory.geometry
+	const aligned = 2*pageSize - segment.HeaderSize
 	areIsolated := func(offsets ...uint32) bool {
 		var entries []segment.Entry
 		for _, offset := range offsets {
 			entries = append(entries, segment.NewEntry(model.BlobRef{Size: 100}, 0, segment.Address{Offset: offset}))
 		}
-		return areAlignedRecordsIsolated(entries, geometry)
+		seg := catalog.Segment{RecordAlignment: pageSize}
+		seg.AddPackedExtents(entries)
+		padded := seg.GetPaddedExtent(entries[slices.Index(offsets, aligned)])
+		return padded == segment.Extent{Start: pageSize, End: 3 * pageSize}
 	}
-	const aligned = 2*pageSize - segment.HeaderSize
 	require.True(t, areIsolated(0, 200, aligned, 3*pageSize))
 	require.False(t, areIsolated(pageSize-100, aligned))
 	require.False(t, areIsolated(aligned, 3*pageSize-1))

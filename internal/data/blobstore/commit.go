@@ -100,8 +100,10 @@ func (s *Store) queueWrite(request writeRequest) error {
 			"blob %s has %d bytes with CRC %08x; expected %d bytes with CRC %08x",
 			ref.ID, size, crc, ref.Size, ref.CRC)
 	}
-	recordBytes := int64(request.blob.GetRecordSize())
-	request.paddingBytes = int(s.directory.geometry.AlignUp(recordBytes) - recordBytes)
+	if !request.IsBackground || len(request.blob.Data) >= minDirectBytes {
+		recordBytes := int64(request.blob.GetRecordSize())
+		request.paddingBytes = int(s.directory.geometry.AlignUp(recordBytes) - recordBytes)
+	}
 	return s.queue.push(request)
 }
 
@@ -182,15 +184,18 @@ func (s *Store) isErasureBehind() bool {
 // CommitQueuedWrites commits batches until the queue is empty. With Options.ManualCommit it takes
 // the place of the commit goroutine.
 func (s *Store) CommitQueuedWrites() {
+	s.queue.flushDeferred()
 	for requestCount := 1; requestCount > 0; _, requestCount = s.queue.getBacklog() {
 		s.finishCommit(s.beginCommit(), diskqueue.CommitPlan{MaxBackgroundBytes: maxBatchBytes})
 	}
 }
 
-// EnsureCommit makes sure that the queued writes will complete. It does nothing if the store has a commit goroutine.
+// EnsureCommit makes sure that the queued writes will complete, including the deferred ones.
 func (s *Store) EnsureCommit() {
 	if s.options.ManualCommit {
 		s.CommitQueuedWrites()
+	} else {
+		s.queue.flushDeferred()
 	}
 }
 
@@ -227,7 +232,9 @@ func (s *Store) publishRecords(job *diskqueue.Job, written []writeRequest) error
 	s.catalog.AddAllocatedBytes(s.writer.segment, writtenBytes)
 	recordsEnd := s.writer.entries[len(s.writer.entries)-1].GetEndOffset()
 	s.writer.segment.MinFileSize = max(s.writer.segment.MinFileSize, recordsEnd)
-	for index, e := range s.writer.entries[len(s.writer.entries)-len(written):] {
+	entries := s.writer.entries[len(s.writer.entries)-len(written):]
+	s.writer.segment.AddPackedExtents(entries)
+	for index, e := range entries {
 		if source := written[index].source; source == nil || s.catalog.ContainsRecord(*source) {
 			s.catalog.PutEntry(e)
 		} else {

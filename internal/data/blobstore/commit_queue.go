@@ -15,10 +15,15 @@ import (
 // maxQueuedWrites bounds the writes that wait for a commit. Their callers own and bound their bytes.
 const maxQueuedWrites = 1 << 15
 
+// minPackedBytes is the size of the background records that share the padding of one batch, if that many wait.
+const minPackedBytes = 256 << 10
+
 // WriteOptions describes the origin of a write.
 type WriteOptions struct {
 	// IsBackground marks a copy for which no client waits. It gets the part of each commit that the clients leave.
 	IsBackground bool
+	// IsDeferred lets a background write wait until such writes reach minPackedBytes, or until EnsureCommit.
+	IsDeferred bool
 	// Deadline and Caller are optional. The write is refused if it cannot be durable by Deadline, and is
 	// dropped if its caller has left before its commit.
 	Deadline time.Time
@@ -111,6 +116,8 @@ type commitQueue struct {
 
 	mutex               sync.Mutex
 	clients, background requestList
+	// deferred holds the background writes that no commit may take yet.
+	deferred requestList
 	// clientsQueuedAt is when the oldest write of clients began.
 	clientsQueuedAt  time.Time
 	clientBatchCount int
@@ -133,10 +140,31 @@ func (q *commitQueue) push(request writeRequest) error {
 		return model.Errorf(model.CodeOverloaded, "the disk's write queue is full: %d blobs, %d bytes",
 			len(list.requests), list.bytes)
 	}
+	if request.IsDeferred {
+		if q.deferred.addRequest(&request); q.deferred.bytes >= minPackedBytes {
+			q.flushDeferredLocked()
+		}
+		return nil
+	}
 	list.addRequest(&request)
 	q.disk.SetQueuedWriteBytes(int64(q.clients.bytes))
 	wait.Notify(q.wakeup)
 	return nil
+}
+
+// flushDeferred makes the deferred writes available to the next commit.
+func (q *commitQueue) flushDeferred() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.flushDeferredLocked()
+}
+
+func (q *commitQueue) flushDeferredLocked() {
+	if len(q.deferred.requests) > 0 {
+		q.background.addRequests(q.deferred)
+		q.deferred = requestList{}
+		wait.Notify(q.wakeup)
+	}
 }
 
 // popBatch removes the requests of the next write, and deducts the background's part from plan. It adds
@@ -149,10 +177,11 @@ func (q *commitQueue) popBatch(plan *diskqueue.CommitPlan, abandoned *requestLis
 	if q.clientBatchCount++; q.clientBatchCount > maxClientBatchCount {
 		plan.MaxBackgroundBytes -= q.moveBackground(&batch, abandoned, 1)
 	}
+	firstClientIndex := len(batch.requests)
 	q.clients.moveRequests(&batch, abandoned, maxBatchBytes)
 	if batch.hasLargeRecord() {
 		// Concurrent transfers have interleaved the runs, which a repair should find in one piece each.
-		slices.SortStableFunc(batch.requests, func(a, b writeRequest) int {
+		slices.SortStableFunc(batch.requests[firstClientIndex:], func(a, b writeRequest) int {
 			return cmp.Compare(a.blob.Ref.ID.GetRun(), b.blob.Ref.ID.GetRun())
 		})
 	}
@@ -170,6 +199,9 @@ func (q *commitQueue) popBackground(limitBytes int64, abandoned *requestList) (b
 }
 
 func (q *commitQueue) moveBackground(batch, abandoned *requestList, limitBytes int64) (movedBytes int64) {
+	if limitBytes > 0 {
+		limitBytes = max(limitBytes, minPackedBytes)
+	}
 	if movedBytes = q.background.moveRequests(batch, abandoned, limitBytes); movedBytes > 0 {
 		q.clientBatchCount = 0
 	}
@@ -191,6 +223,7 @@ func (q *commitQueue) close() bool {
 	q.mutex.Lock()
 	wasOpen := !q.closed
 	q.closed = true
+	q.flushDeferredLocked()
 	q.mutex.Unlock()
 	if wasOpen {
 		close(q.wakeup)

@@ -54,7 +54,7 @@ func (s *Store) CompactStep() (Progress, error) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	var progress Progress
-	err := s.runWithReserve(func() (err error) {
+	err := s.runWithReserveAbove(s.getErasureReserveBytes(), func() (err error) {
 		progress, err = s.runCompactionStep()
 		return err
 	})
@@ -193,7 +193,7 @@ func (s *Store) removeSegment(seg *catalog.Segment) error {
 // copyRecords copies the next records of the current compaction through the commit queue.
 func (s *Store) copyRecords() (Progress, error) {
 	c := s.compaction
-	if s.GetUsage().Full {
+	if usage := s.GetUsage(); usage.Full || usage.AvailableBytes < 2*diskqueue.MaxRunBytes {
 		if err := s.freeCopiedPrefix(c); err != nil {
 			return Progress{}, err
 		}
@@ -230,15 +230,20 @@ func (s *Store) copyRecords() (Progress, error) {
 }
 
 // getCompactionStepBytes returns the part of a segment that one step copies. It may use the headroom.
+// It takes half of what Options.CapacityBytes leaves, or minPackedBytes, without which a full disk would stay full.
 func (s *Store) getCompactionStepBytes(runBytes int64) int64 {
 	const freeSpaceDivisor = 16
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if !s.space.isLow {
-		return runBytes
+	stepBytes := runBytes
+	if s.space.isLow {
+		freeBytes := s.space.freeBytes + s.space.headroomBytes
+		stepBytes = max(min(lowSpaceRunCount*runBytes, diskqueue.MaxRunBytes, freeBytes/freeSpaceDivisor), minStepBytes)
 	}
-	freeBytes := s.space.freeBytes + s.space.headroomBytes
-	return max(min(lowSpaceRunCount*runBytes, diskqueue.MaxRunBytes, freeBytes/freeSpaceDivisor), minStepBytes)
+	if s.options.CapacityBytes > 0 {
+		stepBytes = min(stepBytes, max((s.options.CapacityBytes-s.catalog.AllocatedBytes)/2, minPackedBytes))
+	}
+	return stepBytes
 }
 
 // mergeCopiedErasures replaces the pending erasures in the copied part of a segment by one, which costs one
@@ -301,7 +306,7 @@ func (s *Store) planCopies(
 				blob, err = s.readRecord(file, current, make([]byte, current.GetRecordSize()))
 			}
 			if err == nil {
-				options := WriteOptions{IsBackground: true}
+				options := WriteOptions{IsBackground: true, IsDeferred: true}
 				requests = append(requests, writeRequest{WriteOptions: options, blob: blob, source: source})
 			}
 			return err

@@ -87,11 +87,7 @@ func (s *Store) syncDeletionBatch(segments []*catalog.Segment) error {
 		seg.UnsyncedDeletions = append([]segment.Entry(nil), seg.UnsyncedDeletions[len(deletions[index]):]...)
 		seg.HasPartialAppend = false
 		for _, e := range deletions[index] {
-			extent, geometry := seg.GetPaddedExtent(e), s.directory.geometry
-			if seg.IsolatesAlignedRecords && hasAlignedData(extent.Start, geometry) {
-				extent = segment.Extent{Start: geometry.AlignDown(extent.Start), End: geometry.AlignUp(extent.End)}
-			}
-			seg.ScheduleErasure(extent)
+			seg.ScheduleErasure(seg.GetPaddedExtent(e))
 		}
 	}
 	return nil

@@ -1,7 +1,7 @@
 package blobstore
 
-// Releases up to 0.3.0 packed small records, so the erasure of one rewrites blocks that hold its neighbors. A power
-// loss may destroy such a block. Moving the neighbors would not help: their records need an erasure too.
+// The erasure of a packed record (batch_layout.go) rewrites blocks that hold its neighbors. A power loss
+// may destroy such a block. Moving the neighbors would not help: their records need an erasure too.
 //
 // The new content of these blocks is therefore durable in the double-write file before the first of them is
 // written, and a start restores the damaged ones from it. The file holds users' bytes, so it is durably removed
@@ -63,11 +63,30 @@ func (b *fileBatch) readPartialBlocks(
 	return blocks, unreadableCount, nil
 }
 
-// writeBlocksAndSync writes blocks to the double-write file and then to their segments, and syncs the batch.
+// writeBlocksAndSync writes blocks and syncs the batch. It splits blocks into chunks whose double-write file fits
+// the free space.
 func (b *fileBatch) writeBlocksAndSync(blocks []partialBlock) error {
 	if len(blocks) == 0 {
 		return b.syncFiles()
 	}
+	for chunkLength := len(blocks); len(blocks) > 0; {
+		chunkLength = min(chunkLength, len(blocks))
+		err := b.writeChunkAndSync(blocks[:chunkLength])
+		switch _, isSyncError := errors.AsType[syncError](err); {
+		case err == nil:
+			blocks = blocks[chunkLength:]
+		case isOutOfSpace(err) && !isSyncError && chunkLength > 1:
+			chunkLength /= 2
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+// writeChunkAndSync writes blocks to the double-write file and then to their segments, and syncs the batch.
+func (b *fileBatch) writeChunkAndSync(blocks []partialBlock) error {
+	defer b.closeFilesFrom(len(b.files))
 	writeErr := b.saveDoubleWriteFile(blocks)
 	for index := 0; index < len(blocks) && writeErr == nil; index++ {
 		writeErr = b.writeBlock(&blocks[index])

@@ -110,7 +110,15 @@ func (s *Store) runErasureStep() (hadWork bool, err error) {
 	if len(erasures) == 0 {
 		return false, nil
 	}
-	return true, s.runErasures(erasures)
+	if err = s.runErasures(erasures); err != nil {
+		// The next attempt must not count the holes of this one again.
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for _, erasure := range erasures {
+			erasure.segment.HasRecoveredErasures = erasure.segment.NeedsErasure()
+		}
+	}
+	return true, err
 }
 
 // getErasureClass raises the floor once the deleted records no longer fit one step.

@@ -48,7 +48,13 @@ func (b *fileBatch) syncFiles() error {
 
 func (b *fileBatch) close() {
 	b.job.Finish()
-	for _, file := range b.files {
+	b.closeFilesFrom(0)
+}
+
+// closeFilesFrom closes the files from firstIndex on, and removes them from the batch.
+func (b *fileBatch) closeFilesFrom(firstIndex int) {
+	for _, file := range b.files[firstIndex:] {
 		_ = file.Close() // Only syncFiles makes a change count.
 	}
+	b.files = b.files[:firstIndex]
 }

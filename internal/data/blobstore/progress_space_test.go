@@ -40,8 +40,12 @@ func TestFirstProgressOnAFullDiskUsesTheReserve(t *testing.T) {
 	require.NoError(t, saveFirstProgressOnFullDisk(t, 100))
 }
 
+func TestFirstProgressOfASmallStoreOnAFullDiskUsesTheReserve(t *testing.T) {
+	require.NoError(t, saveFirstProgressOnFullDisk(t, 1))
+}
+
 func TestKnownBugFullDiskWithoutAReserveStoresNoWitness(t *testing.T) {
-	err := saveFirstProgressOnFullDisk(t, 1)
+	err := saveFirstProgressOnFullDisk(t, 0)
 	if err != nil {
 		requireCode(t, model.CodeDiskFull, err)
 	}

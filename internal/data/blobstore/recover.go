@@ -172,9 +172,9 @@ func (l *segmentLoader) loadSegment(number segment.Number) (*catalog.Segment, []
 		deletions = append(deletions[:len(deletions)-len(deletions)%segment.DeletionSize], segment.StrayBytesMarker...)
 	}
 	entries := l.entries
-	seg.IsolatesAlignedRecords = !seg.HasUnreadablePages && areAlignedRecordsIsolated(entries, d.geometry)
-	if !seg.HasUnreadablePages && areAllRecordsIsolated(entries, d.geometry) {
+	if !seg.HasUnreadablePages {
 		seg.RecordAlignment = d.geometry.AlignUp(1)
+		seg.AddPackedExtents(entries)
 	}
 	for len(entries) > 0 && entries[len(entries)-1].GetEndOffset() > info.Size() {
 		entries = entries[:len(entries)-1]
@@ -194,7 +194,9 @@ func (l *segmentLoader) loadSegment(number segment.Number) (*catalog.Segment, []
 	if pending.HasStrayBytes && !seg.HasUnreadablePages {
 		seg.ScheduleErasure(segment.ListGaps(entries, info.Size())...)
 	} else {
-		seg.ScheduleErasure(pending.Records...)
+		for _, record := range pending.Records {
+			seg.ScheduleErasure(seg.PadExtent(record))
+		}
 	}
 	seg.HasRecoveredErasures, seg.HasRecoveredDeletions = seg.NeedsErasure(), seg.NeedsErasure() && !areDeletionsLost
 	return seg, entries, nil

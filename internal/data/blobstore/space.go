@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -28,6 +29,8 @@ const (
 	reserveUnit         = 256 << 10
 	maxReserveBytes     = 32 << 20
 	unknownReserveBytes = -1
+	// erasureReserveBlocks of the reserve file are for the deletion files and the double-write file alone.
+	erasureReserveBlocks = 8
 	// unlimitedBytes is the size of a file system that reports none.
 	unlimitedBytes = math.MaxInt64 / 2
 )
@@ -193,17 +196,45 @@ func (s *Store) classifyWriteError(err error) error {
 // runWithReserve runs an operation that leads to free space. If the file system has no room for it,
 // it gives up the reserve file and runs the operation again. The caller holds maintenanceMutex.
 func (s *Store) runWithReserve(operation func() error) error {
+	return s.runWithReserveAbove(0, operation)
+}
+
+// runWithReserveAbove is runWithReserve for an operation that must leave keptBytes in the reserve file.
+func (s *Store) runWithReserveAbove(keptBytes int64, operation func() error) error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
 	err := s.classifyWriteError(operation())
-	if model.CodeOf(err) != model.CodeDiskFull || s.reserveFileBytes == 0 {
+	isReserveExhausted := s.reserveFileBytes != unknownReserveBytes && s.reserveFileBytes <= keptBytes
+	if model.CodeOf(err) != model.CodeDiskFull || isReserveExhausted {
 		return err
 	}
-	if err := s.resizeReserveFile(0); err != nil {
+	if err := s.allocateReserveUpTo(keptBytes); err != nil {
 		return s.classifyWriteError(err)
 	}
-	return s.classifyWriteError(operation())
+	err = s.classifyWriteError(operation())
+	if s.reserveFileBytes == 0 && s.getFailure() == nil {
+		// Another program would otherwise take the space that the next erasure needs.
+		err = cmp.Or(err, s.classifyWriteError(s.allocateReserveUpTo(s.getErasureReserveBytes())))
+	}
+	return err
+}
+
+// getErasureReserveBytes returns the smallest target size of the reserve file.
+func (s *Store) getErasureReserveBytes() int64 {
+	if s.GetUsage().Blobs == 0 {
+		return 0
+	}
+	return erasureReserveBlocks * s.directory.geometry.AlignUp(1)
+}
+
+// allocateReserveUpTo resizes the reserve file to as many blocks of maxBytes as the file system has room for.
+func (s *Store) allocateReserveUpTo(maxBytes int64) error {
+	for size := maxBytes; ; size -= s.directory.geometry.AlignUp(1) {
+		if err := s.resizeReserveFile(size); size == 0 || !isOutOfSpace(err) {
+			return err
+		}
+	}
 }
 
 // updateReserveFile keeps the reserve file within a factor of two of its target size. The caller
@@ -211,6 +242,10 @@ func (s *Store) runWithReserve(operation func() error) error {
 func (s *Store) updateReserveFile() error {
 	usage := s.GetUsage()
 	targetBytes := min(usage.Bytes/reserveDivisor/reserveUnit*reserveUnit, maxReserveBytes)
+	targetBytes = max(targetBytes, s.getErasureReserveBytes())
+	if usage.Full && s.reserveFileBytes == 0 && targetBytes > 0 {
+		return s.allocateReserveUpTo(s.getErasureReserveBytes())
+	}
 	if usage.Full || (s.reserveFileBytes >= targetBytes/2 && s.reserveFileBytes <= targetBytes*2) {
 		return nil
 	}

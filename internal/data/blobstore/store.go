@@ -11,8 +11,8 @@
 //     erased (erase.go).
 //   - A segment is removed durably before its deletion file is.
 //
-// No write touches a block of a live record (batch_layout.go), unless a release up to 0.3.0 has packed that
-// block. Its content is then durable in another file first (double_write.go).
+// No append touches a block of a live record (batch_layout.go). An erasure does so only among packed records,
+// and the block's content is then durable in another file first (double_write.go).
 //
 // Recovery, the scrub and Verify read the medium and not the page cache (readMedium).
 //

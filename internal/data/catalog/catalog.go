@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sort"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/segment"
@@ -41,7 +42,8 @@ type Segment struct {
 	// UnerasedPageCount is the number of pages that the erasure could not read, and so has not overwritten.
 	// Their bytes leave the disk with the segment, which compaction copies for that purpose.
 	UnerasedPageCount int
-	// HasRecoveredErasures means that PendingErasures has extents from before this start, which may be partly erased.
+	// HasRecoveredErasures means that PendingErasures has extents from before this start or of a failed step,
+	// which may be partly erased.
 	HasRecoveredErasures bool
 	// HasRecoveredDeletions means that the deletions of those extents may be in the page cache only.
 	HasRecoveredDeletions bool
@@ -52,18 +54,47 @@ type Segment struct {
 	// HasUnreadablePages means that the scan at this start may have missed records. One of them may be
 	// a blob's only copy, so the segment is neither copied nor removed while this is set.
 	HasUnreadablePages bool
-	// IsolatesAlignedRecords means that a record whose data starts a block shares no block with another record.
-	IsolatesAlignedRecords bool
-	// RecordAlignment is the block size if no two records share a block, and otherwise zero.
+	// RecordAlignment is the block size, or zero if the segment may have unknown records.
 	RecordAlignment int64
-	// PaddingBytes is the size of the live records' padded extents, less LiveBytes. Compaction cannot reclaim it.
+	// packedExtents are the maximal sequences of records that share blocks, in ascending order. Each reaches from
+	// the start of its first record to the end of its last.
+	packedExtents []segment.Extent
+	// PaddingBytes is the size of the live records' padded extents, less LiveBytes. It counts as no garbage.
 	PaddingBytes int64
 }
 
-// GetPaddedExtent returns the extent of the record of e, rounded outwards to RecordAlignment.
-func (s *Segment) GetPaddedExtent(e segment.Entry) segment.Extent {
-	extent, alignment := e.GetExtent(), max(1, s.RecordAlignment)
-	return segment.Extent{Start: extent.Start / alignment * alignment, End: segment.RoundUp(extent.End, alignment)}
+// AddPackedExtents records which of entries share blocks. entries are in ascending order of offset, follow the
+// blocks of all earlier records, and are not in the catalog yet.
+func (s *Segment) AddPackedExtents(entries []segment.Entry) {
+	for len(entries) > 0 {
+		extent, count := entries[0].GetExtent(), 1
+		for count < len(entries) && int64(entries[count].Offset) < segment.RoundUp(extent.End, s.RecordAlignment) {
+			extent.End = max(extent.End, entries[count].GetEndOffset()) // A corrupt record may overlap later ones.
+			count++
+		}
+		if entries = entries[count:]; count > 1 {
+			s.packedExtents = append(s.packedExtents, extent)
+		}
+	}
+}
+
+// GetPaddedExtent returns the extent of the record of e with its padding.
+func (s *Segment) GetPaddedExtent(e segment.Entry) segment.Extent { return s.PadExtent(e.GetExtent()) }
+
+// PadExtent rounds the extent of a record outwards to RecordAlignment, on each side without a neighbor in its block.
+func (s *Segment) PadExtent(record segment.Extent) segment.Extent {
+	packed, alignment := record, max(1, s.RecordAlignment)
+	index := sort.Search(len(s.packedExtents), func(i int) bool { return s.packedExtents[i].End > record.Start })
+	if index < len(s.packedExtents) && s.packedExtents[index].Start <= record.Start {
+		packed = s.packedExtents[index]
+	}
+	if record.Start == packed.Start {
+		record.Start -= record.Start % alignment
+	}
+	if record.End == packed.End {
+		record.End = segment.RoundUp(record.End, alignment)
+	}
+	return record
 }
 
 // ScheduleErasure adds extents to PendingErasures.

@@ -193,7 +193,7 @@ func (r *Reconciler) storeFetched(outcome FetchOutcome, writes *sync.WaitGroup) 
 		}
 		writes.Add(1)
 		outcome.Payload.Retain()
-		r.Store.PutWithOptions(blob, blobstore.WriteOptions{IsBackground: true}, func(err error) {
+		r.Store.PutWithOptions(blob, blobstore.WriteOptions{IsBackground: true, IsDeferred: true}, func(err error) {
 			p.isStored, p.err = err == nil, err
 			if p.isStored && p.isPreferredReader && r.OfferToCache != nil {
 				r.OfferToCache(p.ref, blob.Data)
