@@ -8,6 +8,9 @@
 
 **Fix.** A comparison sends PutObjectAcl for every private object. If the destination refuses that, as with `BucketOwnerEnforced`, a change of the ACL in the log uploads the object again.
 
-**Cost.** One more write for each compared private object, also during a hold.
+The first version did that during a hold too, and so erased the last copy of an ACL that the source had lost in a restore. The independent test of the fixes found it.
+A hold now lists the object if the destination ignores public ACLs.
 
-**Test.** `TestHiddenPublicACLIsRemoved`.
+**Cost.** One more request for each compared private object. With that setting, a hold lists every private object.
+
+**Test.** `TestHiddenPublicACLIsRemoved` and `TestHoldKeepsAHiddenPublicACL`.

@@ -103,6 +103,19 @@ func (c client) TestMigrationLeavesNoPrivateObjectPublic(*testing.T) {
 	require.NotContains(w.t, source.send("GET", "photo?acl", "").expectStatus(200).body, "AllUsers")
 }
 
+func (c client) TestWayBackKeepsTheACLOfAnObjectThatAPolicyPublishes(*testing.T) {
+	w, source := c.newWorkspace(), c.withNewBucket()
+	_, switchCommands := w.prepareMigration(source.bucket)
+	source.send("PUT", "photo", "hello", "X-Amz-Acl: public-read").expectStatus(200)
+	w.runProgram("bash", "-ec", switchCommands)
+	w.send("PUT", "?policy", `{"Version": "2012-10-17", "Statement": [{"Effect": "Allow", "Principal": "*", `+
+		`"Action": "s3:GetObject", "Resource": "arn:aws:s3:::`+w.bucket+`/*"}]}`).expectStatus(204)
+
+	w.variables = append(w.variables, "SOURCE=new:"+w.bucket, "TARGET=old:"+source.bucket)
+	w.runProgram("bash", "-ec", switchCommands)
+	require.Contains(w.t, source.send("GET", "photo?acl", "").expectStatus(200).body, "AllUsers")
+}
+
 func TestKnownBugMigrationMissesAKeyThatMinIODoesNotList(t *testing.T) {
 	harness.SkipWithoutPrograms(t)
 	t.Parallel()

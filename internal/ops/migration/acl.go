@@ -23,11 +23,30 @@ func (c *checker) compareACLs(ctx context.Context, key string) (reason string, e
 		return "", err
 	}
 	for _, grant := range targetGrants {
-		if !slices.Contains(sourceGrants, grant) {
+		isGranted := slices.Contains(sourceGrants, grant)
+		if !isGranted && grant == "READ to AllUsers" {
+			if isGranted, err = c.Source.isPubliclyReadable(ctx, key); err != nil {
+				return "", err
+			}
+		}
+		if !isGranted {
 			return "only the target's ACL grants " + grant, nil
 		}
 	}
 	return "", nil
+}
+
+// isPubliclyReadable detects a bucket policy that has taken the place of a public ACL.
+func (r *Remote) isPubliclyReadable(ctx context.Context, key string) (bool, error) {
+	_, err := r.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &r.bucket, Key: new(r.prefix + key)},
+		func(settings *s3.Options) { settings.Credentials = nil })
+	switch {
+	case err == nil, hasStatus(err, http.StatusForbidden):
+		return err == nil, nil
+	case hasStatus(err, http.StatusNotFound):
+		return false, errChanged
+	}
+	return false, fmt.Errorf("read %q of %s without a signature: %w", key, r.path, err)
 }
 
 // readGroupGrants returns grants such as "READ to AllUsers". A store without ACLs has none.

@@ -107,11 +107,15 @@ func TestExpiryAtTheDestinationStartsNoScan(t *testing.T) {
 func TestRestoredDestinationIsComparedAgain(t *testing.T) {
 	for name, test := range map[string]struct {
 		statusBeforeRestore int
-		expectedContent     string
-	}{"standby": {http.StatusServiceUnavailable, "source"}, "after a fail-over": {http.StatusForbidden, "restored"}} {
+		hasQueuedChange     bool
+	}{
+		"unreachable":       {http.StatusServiceUnavailable, false},
+		"after a fail-over": {http.StatusForbidden, false},
+		"queued change":     {http.StatusForbidden, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s, _, stop := startMockMirror(t, 0)
+				s, m, stop := startMockMirror(t, 0)
 				defer stop()
 				lineage, status := "1", 0
 				s.runLocked(func() {
@@ -125,16 +129,52 @@ func TestRestoredDestinationIsComparedAgain(t *testing.T) {
 				})
 				s.changeAndWait("photo", "source")
 				s.runLocked(func() { status = test.statusBeforeRestore })
-				time.Sleep(2 * targetCheckInterval)
+				if test.hasQueuedChange {
+					s.changeAndWait("photo", "source")
+				}
+				time.Sleep(2*targetCheckInterval + time.Second)
 				s.runLocked(func() { lineage, status, s.destination["photo"] = "2", 0, "restored" })
 				time.Sleep(2 * targetCheckInterval)
 				s.runLocked(func() {
-					require.Equal(t, test.expectedContent, s.destination["photo"])
-					require.Equal(t, test.expectedContent == "restored", s.report.HeldCount == 1)
+					require.Equal(t, "restored", s.destination["photo"])
+					require.EqualValues(t, 1, s.report.HeldCount)
 				})
+				require.NoError(t, AcceptSource(m.Directory))
+				time.Sleep(2 * targetCheckInterval)
+				s.runLocked(func() { require.Equal(t, "source", s.destination["photo"]) })
 			})
 		})
 	}
+}
+
+func TestHoldKeepsAHiddenPublicACL(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		s.changeAndWait("photo", "content")
+		require.NoError(t, m.beginHold("a test"))
+		storedACL := "public-read"
+		s.runLocked(func() {
+			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+				query := request.URL.Query()
+				if query.Has("publicAccessBlock") {
+					fmt.Fprint(writer, "<PublicAccessBlockConfiguration>",
+						"<IgnorePublicAcls>true</IgnorePublicAcls></PublicAccessBlockConfiguration>")
+				} else if request.Method == http.MethodPut {
+					storedACL = request.Header.Get("X-Amz-Acl")
+				}
+				return query.Has("publicAccessBlock") || query.Has("acl")
+			}
+			s.appendCommand(indexcmd.Command{UpdateObject: &indexcmd.UpdateObject{
+				Target: indexcmd.ObjectKey{Bucket: mockSourceBucket.ID, Key: "photo"}, IsPublic: new(false),
+			}})
+		})
+		time.Sleep(2 * logReadDuration)
+		s.runLocked(func() { require.Equal(t, "public-read", storedACL) })
+		require.NoError(t, AcceptSource(m.Directory))
+		time.Sleep(2 * logReadDuration)
+		s.runLocked(func() { require.NotEqual(t, "public-read", storedACL) })
+	})
 }
 
 func TestHeldFileListsAKeyWhoseComparisonFails(t *testing.T) {

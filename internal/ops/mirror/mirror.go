@@ -93,6 +93,9 @@ type mirror struct {
 	inheritedSequence uint64
 	// probes lets all workers wait for one probe of an unreachable store.
 	probes singleflight.Group
+	// lineageChecks shares checkLineage among the workers. lineageCheckTimes has each source bucket's last success.
+	lineageChecks     singleflight.Group
+	lineageCheckTimes sync.Map
 	// holdMutex orders the start and the end of a hold with the recording of held keys.
 	holdMutex sync.Mutex
 	// unknownKeys, under holdMutex, is true for recent keys whose last line in HeldKeysFile has unknownAction.

@@ -196,6 +196,9 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 	if err != nil {
 		return 0, err
 	}
+	if err := s.requireRecentLineage(ctx, resolution.Bucket); err != nil {
+		return 0, err
+	}
 	// A hold begins before the stored lineage changes.
 	stored, _ := s.queue.getState()
 	if !stored.followsHistory(resolution.State) {
@@ -264,13 +267,21 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, isHoldin
 			s.reliesOnETag = true
 		}
 	}
+	var isACLUnknown bool
 	if copied.mayHidePublicACL && !found.inContent {
 		var err error
-		if found.inContent, err = s.resetACL(ctx, object); err != nil {
+		if isHolding {
+			isACLUnknown, err = s.destination.mayIgnorePublicACLs(ctx, s.Buckets[s.name.Bucket])
+		} else {
+			found.inContent, err = s.resetACL(ctx, object)
+		}
+		if err != nil {
 			return 0, err
 		}
 	}
 	switch {
+	case found == difference{} && isACLUnknown:
+		return s.holdChange(unknownAction)
 	case found == difference{} && isOverwritten && copied.hasExpiry && copied.precedesObject(object):
 		// The bodies are equal, so even during a hold the upload only postpones the expiry.
 	case found == difference{}:

@@ -30,7 +30,7 @@ type sample struct {
 // runTargetChecks copies a bucket again if its destination has been removed, emptied or restored, which no change
 // in the log would show.
 func (m *mirror) runTargetChecks(ctx context.Context) error {
-	samples, restores := map[string]*sample{}, restoreDetector{m, map[string]bool{}}
+	samples := map[string]*sample{}
 	for name := range m.Buckets {
 		samples[name] = &sample{}
 	}
@@ -40,7 +40,7 @@ func (m *mirror) runTargetChecks(ctx context.Context) error {
 			return err
 		}
 		for name, source := range sources {
-			err := cmp.Or(restores.checkLineage(ctx, source), m.repairTarget(ctx, source, samples[name]))
+			err := cmp.Or(m.checkLineage(ctx, source), m.repairTarget(ctx, source, samples[name]))
 			if err != nil && ctx.Err() == nil {
 				m.recordFailure(fmt.Errorf("check the destination bucket %s: %w", m.Buckets[name], err))
 			}

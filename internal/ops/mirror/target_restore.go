@@ -3,7 +3,7 @@ package mirror
 import (
 	"context"
 	"fmt"
-	"net/http"
+	"time"
 
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -12,47 +12,54 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// restoreDetector detects the restore of a destination that is a photostore.
-type restoreDetector struct {
-	*mirror
-	// isAuthorized is true for a source bucket if the destination has accepted the access key of this process,
-	// and has not refused it since.
-	isAuthorized map[string]bool
+// lineageLifetime is how long a check of the destination's lineage permits writes.
+const lineageLifetime = time.Second
+
+// requireRecentLineage precedes each attempt, so that no queued change reaches a restored destination before its hold.
+func (m *mirror) requireRecentLineage(ctx context.Context, source *model.Bucket) error {
+	if stored, _ := m.queue.getState(); source == nil || stored.Buckets[source.Name].TargetLineage == "" {
+		return nil
+	}
+	checkedAt, isChecked := m.lineageCheckTimes.Load(source.Name)
+	if isChecked && time.Since(checkedAt.(time.Time)) < lineageLifetime {
+		return nil
+	}
+	return m.checkLineage(ctx, source)
 }
 
-// checkLineage restarts the scan of source if its destination has another lineage than the stored one.
-func (r restoreDetector) checkLineage(ctx context.Context, source *model.Bucket) error {
-	lineage, err := r.destination.readLineage(ctx, r.Buckets[source.Name])
-	if getStatus(err) == http.StatusForbidden {
-		r.isAuthorized[source.Name] = false
-	}
-	if isRefusal(err) {
-		return nil // repairTarget handles a missing bucket, and reports a refused access key.
-	} else if lineage == "" {
-		return err
-	}
-	stored, _ := r.queue.getState()
-	if previous := stored.Buckets[source.Name].TargetLineage; previous != lineage {
-		if err := r.recordLineage(source, lineage, previous != ""); err != nil {
-			return err
+// checkLineage begins a hold and restarts the scan of source if its destination is a photostore that was restored.
+func (m *mirror) checkLineage(ctx context.Context, source *model.Bucket) error {
+	_, err, _ := m.lineageChecks.Do(source.Name, func() (any, error) {
+		lineage, err := m.destination.readLineage(ctx, m.Buckets[source.Name])
+		if isRefusal(err) {
+			return nil, nil // repairTarget handles a missing bucket, and reports a refused access key.
+		} else if lineage == "" {
+			return nil, err
 		}
-	}
-	r.isAuthorized[source.Name] = true
-	return nil
+		stored, _ := m.queue.getState()
+		if previous := stored.Buckets[source.Name].TargetLineage; previous != lineage {
+			if err := m.recordLineage(source, lineage, previous != ""); err != nil {
+				return nil, err
+			}
+		}
+		m.lineageCheckTimes.Store(source.Name, time.Now())
+		return nil, nil
+	})
+	return err
 }
 
-func (r restoreDetector) recordLineage(source *model.Bucket, lineage string, isRestored bool) error {
+func (m *mirror) recordLineage(source *model.Bucket, lineage string, isRestored bool) error {
 	// A fail-over revokes the access key, and a restore can make it valid again.
-	if isRestored && !r.isAuthorized[source.Name] {
-		if err := r.beginHold("the destination was restored"); err != nil {
+	if isRestored {
+		if err := m.beginHold("the destination was restored"); err != nil {
 			return err
 		}
 	}
-	return r.queue.updateState(func(s *state, u *update) {
+	return m.queue.updateState(func(s *state, u *update) {
 		s.editBucket(source.Name, func(bucket *bucketState) { bucket.TargetLineage = lineage })
 		if isRestored {
-			r.Logger.Warn("the destination was restored, so the mirror compares every key again",
-				"bucket", r.Buckets[source.Name])
+			m.Logger.Warn("the destination was restored, so the mirror compares every key again",
+				"bucket", m.Buckets[source.Name])
 			s.restartScan(u, source.Name, source.CreatedAt)
 			s.ErasedUntil = 0
 		}
