@@ -244,6 +244,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`aws s3 sync` omits a file after a gateway dies behind HAProxy](bug-aws-sync-omits-files.md)
 - [A backdated version landed below earlier writes](bug-backdated-too-far.md)
 - [A hash match dropped an acknowledged copy](bug-backdating-by-hash.md)
+- [`backup` failed if its source stopped during the download](bug-backup-ends-with-its-source.md)
 - [`backup` hung if the disk of the first member hung](bug-backup-hangs-on-hung-member.md)
 - [A transfer in progress lost its memory to new ones](bug-begun-transfer-loses-its-memory.md)
 - [Cached bucket settings exceeded a gateway's memory](bug-bucket-cache-exceeds-memory.md)
@@ -251,10 +252,14 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [ListBuckets ignored `bucket-region`](bug-bucket-region-ignored.md)
 - [Bucket settings exceeded a member's memory](bug-bucket-settings-exceed-member-memory.md)
 - [Vnodes move among equal, healthy disks](bug-busy-disks-defeat-steering.md)
-- [A restore loses the deletes and empty objects that follow the backup (open)](bug-changes-after-the-backup.md)
+- [A restore loses the deletes and other changes that follow the backup (open)](bug-changes-after-the-backup.md)
+- [`check-erased` passed after a restore while old versions were readable](bug-check-erased-after-restore.md)
+- [`check-erased` ignored replaced disks](bug-check-erased-ignores-replaced-disks.md)
+- [`check-erased` skipped an archive behind a symbolic link](bug-check-erased-skips-linked-archive.md)
 - [`check-stop` allowed stopping the last source](bug-check-stop-allowed-last-source.md)
 - [After a kill during its start, a member called its intact index corrupt](bug-checkpoint-without-manifest.md)
 - [Skew between gateways made an overwritten upload current after a restore](bug-clock-skew-reorders-uploads.md)
+- [A brief backward clock step stopped a sole member's lifecycle rules](bug-clock-step-delays-lifecycle.md)
 - [A PUT that got 412 replaced the object after a restore](bug-collected-failure-record.md)
 - [A commit was acknowledged although no data node had stored its witness](bug-commit-acknowledged-without-witness.md)
 - [A completion after a restore was acknowledged without its bytes](bug-completion-with-collected-part.md)
@@ -263,11 +268,14 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A hung console showed an old outage, with a new time](bug-console-shows-old-outage.md)
 - [Fifteen contradictions in the manual](bug-contradictions-in-the-manual.md)
 - [finish-restore copied nothing back after salvage and collection on](bug-copy-back-skipped.md)
+- [A backup or snapshot stayed with a source whose disk had become very slow](bug-copy-stays-with-slow-member.md)
 - [One corrupt block made a member exit after every start](bug-corrupt-block-crash-loop.md)
+- [A member with a corrupt log exited before the others had elected a leader](bug-corrupt-member-exits-before-election.md)
 - [One flipped bit in a member's manifest made the data nodes delete acknowledged objects](bug-damaged-manifest.md)
 - [A rotated data key could be lost together with the index](bug-data-key-newer-than-backup.md)
 - [Date conditions missed some changes](bug-date-conditions-miss-changes.md)
 - [A date in a named zone was read as UTC](bug-date-in-a-named-zone.md)
+- [A key that was written once failed conditions on its own date](bug-date-shared-with-other-key.md)
 - [An overwrite got an earlier `Last-Modified`](bug-decreasing-last-modified.md)
 - [A delayed admin command could undo a later one](bug-delayed-admin-command.md)
 - [A delayed registration superseded a running node](bug-delayed-registration.md)
@@ -276,6 +284,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A member that was known to differ stopped the intact leader](bug-differing-member-disputes-checksum.md)
 - [Members kept answering when no majority agreed on a checksum](bug-disputed-checksum.md)
 - [One key's XML bodies got those of other keys refused](bug-document-pool-without-shares.md)
+- [The gate refused requests of a backlog that was draining](bug-draining-backlog-refused.md)
 - [drop-lost took a replaced disk for an empty one](bug-drop-lost-ignores-replaced-disks.md)
 - [finish-restore dropped the objects of nodes that restarted](bug-drop-without-an-answer.md)
 - [A late disk lost the objects that were written after the restore](bug-dropped-upload-of-the-new-lineage.md)
@@ -288,11 +297,16 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The record of a failed write revived a deleted blob](bug-failed-write-revived-blob.md)
 - [With a data node down, a PUT that got 503 replaced the object after a restore](bug-failure-record-needs-every-owner.md)
 - [One fast reading of the leader's clock ended `restore --until` early](bug-fast-leader-ends-restore-early.md)
+- [While a member was down, one fast member dated every upload in the future](bug-fast-member-dates-uploads.md)
 - [A backup from before the first upload lacked the first data key](bug-first-data-key-newer-than-backup.md)
 - [A forged request could use another key's queue](bug-forged-request-in-another-queue.md)
+- [The duplicate of a hedged write revived a deleted object of release 0.1.0](bug-format-1-duplicate-revives-object.md)
 - [A second restore made every later salvage of a fragment fail](bug-fragments-after-second-restore.md)
 - [fsck reported faults when it could not connect](bug-fsck-exit-status.md)
+- [`fsck` reported orphans directly after `finish-restore`](bug-fsck-orphans-after-restore.md)
 - [A full disk blocked a rebalancing](bug-full-disk-blocked-rebalancing.md)
+- [Full data disks without a `progress` file refuse deletes](bug-full-disk-without-progress-file.md)
+- [A metadata node stopped when other files took its disk's reserve](bug-full-metadata-disk-stops-node.md)
 - [A full node blocked the repair of its own damage](bug-full-node-blocked-repair.md)
 - [A full receiver blocked a retirement](bug-full-receiver-blocked-retirement.md)
 - [A full spool truncated downloads and failed uploads](bug-full-spool-truncates-downloads.md)
@@ -301,12 +315,15 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A member hung after a failed fsync](bug-hang-after-failed-sync.md)
 - [HAProxy could not return an object with many metadata fields](bug-haproxy-header-count.md)
 - [HAProxy dropped the request after an early refusal](bug-haproxy-hides-close.md)
+- [A header that stalled got status 400](bug-header-timeout-status.md)
 - [Huge pages let a metadata node exceed `--memory`](bug-huge-pages-exceed-memory.md)
 - [One hung disk stopped all writes](bug-hung-disk-stopped-writes.md)
+- [One hung disk failed commits if it was alone in the second rack](bug-hung-rack-fails-commits.md)
 - [A snapshot transfer from a member with a hung disk never ended](bug-hung-snapshot-source.md)
 - [A part that was sent twice failed the completion](bug-identical-part-fails-completion.md)
 - [Operations ignored conditions, ranges and checksums](bug-ignored-conditions-and-ranges.md)
 - [An unanswered PUT whose condition had never held replaced the object](bug-impossible-condition-copied-back.md)
+- [An upload stayed `incomplete` after its late disks had returned](bug-incomplete-after-late-disks.md)
 - [finish-restore --report omitted objects after an interruption](bug-incomplete-restore-report.md)
 - [A truncated or expired certificate replaced the working one](bug-invalid-certificate-is-loaded.md)
 - [After an upgrade, --keys did not publish what release 0.3.0 had copied back](bug-keys-ignore-former-copies.md)
@@ -318,8 +335,9 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A learner blocked the replacement of a corrupt index, and stopped uploads](bug-learner-blocks-the-group.md)
 - [A client's edit widened a lifecycle rule to the whole bucket](bug-lifecycle-filter-without-and.md)
 - [Limits of the signature protocols](bug-limits-of-signatures.md)
+- [A link that queued without loss was not bounded](bug-link-queues-without-loss.md)
 - [Slow readers of listings exceeded a gateway's memory](bug-listings-exceed-gateway-memory.md)
-- [One lost blob keeps its partition from moving (open)](bug-lost-blob-blocks-partition.md)
+- [One lost blob kept its partition from moving](bug-lost-blob-blocks-partition.md)
 - [A failed sync on a metadata node could lose its error text](bug-lost-sync-error.md)
 - [Damage to one member's older write-ahead log made the data nodes delete acknowledged objects](bug-lost-write-ahead-log.md)
 - [A power loss turned the check of the manifest off](bug-manifest-size-lost-at-power-loss.md)
@@ -328,9 +346,12 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`member add` called a data node "too old"](bug-member-add-of-data-node.md)
 - [The documented migration dropped user metadata](bug-migration-dropped-metadata.md)
 - [`check-migration` overlooked a dropped `md5chksum`](bug-migration-ignores-dropped-checksum.md)
+- [The check of a migration rejected metadata outside ASCII](bug-migration-metadata-encoding.md)
 - [The documented migration kept the old bytes of a multipart object](bug-migration-multipart-overwrite.md)
+- [A migration left a private object public](bug-migration-public-acl.md)
 - [The return from a migration overwrote the old store's objects](bug-migration-return-rewrites-originals.md)
 - [The documented migration omitted keys](bug-migration-skipped-keys.md)
+- [A migration misses a key that MinIO does not list](bug-migration-unlisted-minio-key.md)
 - [A brief change of IgnorePublicAcls left copies public](bug-mirror-brief-acl-setting.md)
 - [The status overcounted delayed deletes](bug-mirror-delayed-count.md)
 - [A delete skipped `--delete-delay`](bug-mirror-delete-delay.md)
@@ -338,7 +359,9 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The mirror deleted the last copy of an object that the source had lost](bug-mirror-drops-last-copy.md)
 - [The mirror skipped an overwrite with an equal MD5 digest](bug-mirror-equal-md5.md)
 - [The mirror reported an erasure while a repeated delete still waited](bug-mirror-erasure-after-repeated-delete.md)
+- [An expiry at the destination started a full comparison](bug-mirror-expiry-starts-scan.md)
 - [`mirror accept` deleted an object that was listed only as `replace`](bug-mirror-held-delete.md)
+- [A private photo stayed public at the destination](bug-mirror-hidden-acl.md)
 - [The mirror changed another key's object at MinIO](bug-mirror-key-alias.md)
 - [The mirror's report wrote deleted keys into the index](bug-mirror-key-in-report.md)
 - [The mirror's lag exceeds 5 s at a slow destination (open)](bug-mirror-lag-at-a-slow-destination.md)
@@ -347,37 +370,50 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The mirror could not send long tags](bug-mirror-long-tags.md)
 - [MinIO refused the mirror's signature of a header with Unicode whitespace](bug-mirror-minio-inner-whitespace.md)
 - [A mirror was healthy without its destination bucket](bug-mirror-missing-bucket.md)
+- [Restarts multiplied the rechecks of a mirror](bug-mirror-multiplied-rechecks.md)
 - [A proxy's 404 made the mirror drop deletes](bug-mirror-proxy-404.md)
+- [The mirror ignored a restore of its destination](bug-mirror-restored-destination.md)
 - [A change of tags hid an emptied destination](bug-mirror-retagged-sample.md)
 - [A second hold omitted the keys that were still held](bug-mirror-second-hold.md)
 - [Two mirrors shared a name](bug-mirror-shared-name.md)
+- [The mirror skipped a repeated upload, and the copy expired](bug-mirror-skipped-renewal.md)
 - [One recheck or failed key turned off the check for an emptied destination](bug-mirror-suspended-target-check.md)
 - [The mirror could not sign metadata with Unicode spaces](bug-mirror-unicode-spaces.md)
+- [A failed key was missing from the held changes](bug-mirror-unlisted-failed-key.md)
+- [A member without Pebble's format marker failed at every start](bug-missing-format-marker-blocks-start.md)
 - [The monitoring port kept incomplete requests for ever](bug-monitoring-port-without-timeout.md)
 - [CreateMultipartUpload ignored its condition](bug-multipart-creation-condition.md)
 - [A multipart upload of a key with a control character failed](bug-multipart-response-invalid-xml.md)
 - [Writes that had waited for an election got a needless 503](bug-needless-refusals-across-elections.md)
+- [nginx announced keep-alive after an early refusal](bug-nginx-false-keep-alive.md)
+- [An upload that its client had abandoned undid later writes behind nginx](bug-nginx-hides-close.md)
 - [nginx logged usable presigned URLs](bug-nginx-logs-signatures.md)
 - [nginx sent an applied write to a second gateway](bug-nginx-resends-writes.md)
+- [nginx refused a small upload in small chunks](bug-nginx-small-chunks.md)
 - [A data node named no cause when inodes ran out](bug-no-free-inodes.md)
-- [`version-id-marker=null` can repeat versions (open)](bug-null-version-marker.md)
+- [`version-id-marker=null` repeated versions](bug-null-version-marker.md)
 - [An old disk erased the last copies](bug-old-disk-erased-last-copies.md)
 - [One host counted as two](bug-one-host-counted-as-two.md)
 - [One host's clock made lifecycle rules destroy new objects](bug-one-host-expires-objects.md)
 - [An overloaded gateway served clients that had left](bug-overload-serves-departed-clients.md)
 - [Overload is not always shed as intended (open)](bug-overload-shedding.md)
-- [Overwrites fail on hard disks that have room (open)](bug-overwrites-outrun-compaction.md)
+- [Overwrites fail on hard disks that have room (partly fixed)](bug-overwrites-outrun-compaction.md)
 - [The copy back took its own version for a client's write](bug-own-copy-counts-as-changed.md)
 - [A paced upload got 503 on a healthy cluster](bug-paced-upload-counts-as-delay.md)
 - [UploadPart refused the checksum type that minio-go sends](bug-part-checksum-type-refused.md)
 - [Pipelined writes of one key got 503](bug-pipelined-writes-refused.md)
 - [The preview of a restore ignored the end of a stale backup's log](bug-preview-ignores-log-tail.md)
 - [A read-only disk never registered](bug-read-only-disk-never-registered.md)
+- [`data-key reencrypt` left an object under the former key](bug-reencrypt-skips-replaced-version.md)
 - [After a re-encryption, a second restore made an overwritten version current](bug-reencrypted-copy-returns-twice.md)
 - [A re-encrypted upload returned as two versions](bug-reencrypted-upload-twice.md)
 - [A re-encryption changed the bucket and the order of salvaged uploads](bug-reencryption-misleads-salvage.md)
 - [A refused `init` was missing from the admin log](bug-refused-init-not-logged.md)
+- [A refused upload without `Expect: 100-continue` is reset (open)](bug-refused-upload-is-reset.md)
+- [A restore makes an upload current that release 0.2.0 refused](bug-refused-upload-of-an-old-release.md)
 - [`member remove` just after another member's crash left no majority](bug-removal-after-crash.md)
+- [`member remove` counted a member with a hung disk](bug-removal-counts-stalled-member.md)
+- [The removal of a healthy group's leader was sometimes refused](bug-removal-of-leader-refused.md)
 - [A renamed disk took its name back](bug-renamed-disk-took-its-name-back.md)
 - [A node repaired blobs into a directory that had just been replaced](bug-repair-into-replaced-directory.md)
 - [Repair delays reads on a capped disk (open)](bug-repair-starves-capped-disks.md)
@@ -385,23 +421,29 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A different second completion was confirmed](bug-repeated-completion-unchecked.md)
 - [Host names that repeat in each rack defeated the racks](bug-repeated-host-names.md)
 - [A policy lost the restriction in a repeated key](bug-repeated-policy-key.md)
+- [A repeated restore copied no upload back](bug-repeated-restore-strands-uploads.md)
 - [Repeated restores dropped versions whose bytes were on the disks](bug-repeated-restores-drop-versions.md)
 - [A replaced disk lost its retirement](bug-replaced-disk-lost-its-retirement.md)
 - [After the loss of two disks, a restore left acknowledged uploads out](bug-replaced-disks-hide-uploads.md)
 - [A PUT that a proxy had held revived a deleted object](bug-request-delayed-by-a-proxy.md)
 - [`member resolve` erased the other members before it had checked the chosen one](bug-resolve-erases-before-verifying.md)
 - [`member resolve` named the time of the restart as the index's state](bug-resolve-prints-restart-time.md)
+- [After a power loss, two dead data nodes stopped the cluster](bug-restart-waits-for-two-dead-disks.md)
 - [A restore gave a version the bytes of another upload with the same MD5 digest](bug-restore-confuses-equal-md5.md)
 - [After the restore of a first backup, check-erased did not ask for the backups](bug-restore-forgets-its-backup.md)
-- [A restore loses a copy of an object onto itself (open)](bug-restore-loses-copy-onto-itself.md)
+- [A restore loses a copy of an object onto itself](bug-restore-loses-copy-onto-itself.md)
+- [A restore lost the empty objects that followed the backup](bug-restore-loses-empty-objects.md)
+- [A restore changes which of two concurrent uploads is current](bug-restore-swaps-concurrent-uploads.md)
 - [A restore brought back the pause of background work](bug-restored-pause.md)
 - [After a restore, the parts of a deleted object stayed on the disks](bug-restored-upload-outlasts-its-object.md)
 - [A `--deny-destroy` key overwrote objects while versioning was suspended](bug-restricted-key-with-suspended-versioning.md)
+- [Two retired nodes that were switched off disabled the outcome `incomplete`](bug-retired-nodes-disable-incomplete.md)
 - [An active node was called retired](bug-retired-verdict-for-active-node.md)
 - [A revoked key finished its requests](bug-revoked-key-finishes-requests.md)
 - [The status was `SAFE` while a metadata node was down](bug-safe-with-learner-down.md)
 - [A salvaged upload gets another version ID (open)](bug-salvage-changes-version-ids.md)
 - [A restore dropped user metadata whose names begin with salvage-](bug-salvage-metadata-dropped.md)
+- [A re-encrypted multipart upload lost its checksum in a restore](bug-salvaged-reencryption-loses-checksum.md)
 - [The scrub of a small store never ended](bug-scrub-never-ended.md)
 - [A test failed with "use of closed network connection" after status 200](bug-sdk-closes-connection.md)
 - [After two re-encryptions and two restores, an overwritten upload became current](bug-second-reencryption-reorders-uploads.md)
@@ -415,7 +457,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A learner with a slow disk was never promoted under steady writes](bug-slow-learner.md)
 - [With one slow voter, no leader was elected](bug-slow-voter-prevents-election.md)
 - [Slow data disks made every write fail](bug-slow-witness-discarded.md)
-- [The gate ends a small overload too early (open)](bug-small-overload-ends-too-early.md)
+- [The gate ended a small overload too early](bug-small-overload-ends-too-early.md)
 - [A snapshot from a follower that was ahead of the leader stopped the group](bug-snapshot-ahead-of-leader.md)
 - [The source of a snapshot can stop uploads (open)](bug-snapshot-source-fills-disk.md)
 - [The receiver of a snapshot never left a source with a hung disk](bug-snapshot-stays-with-hung-source.md)
@@ -423,19 +465,25 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A spool on a tmpfs got the gateway killed](bug-spool-in-memory.md)
 - [A surviving member's copy lacked acknowledged writes](bug-stale-backup-lacks-log-tail.md)
 - [`backup --allow-stale` copied the cluster of a stale `--meta` entry](bug-stale-backup-of-other-cluster.md)
+- [A stale disk revived objects of release 0.1.0 that were deleted before the backup](bug-stale-disk-revives-format-1-objects.md)
 - [One stale `--meta` entry selected another cluster](bug-stale-meta-entry.md)
+- [A stalled spool disk blocks its transfers (open)](bug-stalled-spool.md)
 - [During a restore, status called unsearched disks safe to switch off](bug-status-gives-up-unsearched-disks.md)
 - [A stopping gateway dropped a write without an answer](bug-stopping-gateway-drops-write.md)
 - [A TLS alert made an abandoned request look new](bug-tls-alert-hides-delay.md)
 - [A torn sector could damage acknowledged records](bug-torn-sector.md)
+- [A transfer waited without a timeout for its source's verification](bug-transfer-waits-for-verification.md)
 - [The request log cut the source of a copy](bug-truncated-copy-source-in-log.md)
 - [A member with a truncated or missing table exited at every start](bug-truncated-table-never-replaced.md)
 - [A data node's metrics omitted the requests that its transport refused](bug-uncounted-transport-refusals.md)
 - [An `undo` after a restore took back uploads from before its time](bug-undo-after-restore-hides-uploads.md)
+- [`undo` missed a removed version below a backdated write](bug-undo-below-backdated-version.md)
 - [An undo published an object that its owner had just made private](bug-undo-concurrent-acl-change.md)
-- [`undo` keeps later changes of tags and ACLs (open)](bug-undo-keeps-tags.md)
+- [`undo` kept an overwrite with the same MD5 digest](bug-undo-ignores-equal-md5.md)
+- [`undo` kept later changes of tags and ACLs](bug-undo-keeps-tags.md)
 - [`undo` silently made an object private, and each rerun added a version](bug-undo-public-acl.md)
 - [`undo` silently chose the version before a removed one](bug-undo-removed-version.md)
+- [`undo` took a delete that was repeated after a restore for a new one](bug-undo-repeated-delete.md)
 - [The rerun of an interrupted `undo` printed a time that did not reverse it](bug-undo-reversal-time.md)
 - [Unknown access key IDs fetched a bucket's whole record](bug-unknown-keys-fetch-bucket.md)
 - [SAFE counts damage that nobody has noticed](bug-unnoticed-damage-counts.md)
@@ -450,6 +498,8 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [An upgrade stalled a running archive of the older release](bug-upgrade-stalls-archive.md)
 - [An upload that was dropped twice in one restore was salvaged only once](bug-upload-dropped-twice.md)
 - [`member verify` passed a member whose files it had not read](bug-verification-that-did-not-run.md)
+- [`member verify` never ended if all indexes differed](bug-verify-waits-without-majority.md)
 - [A user's text became a further field of a Version 2 URL](bug-version-2-field-injection.md)
+- [`check-erased` printed a `--versions-gone` time too early](bug-versions-gone-printed-too-early.md)
 - [Writes failed while the leader was cut off from the data nodes](bug-witness-behind-partial-partition.md)
 - [Writes were acknowledged into an unlinked segment](bug-writes-to-unlinked-segment.md)
