@@ -43,8 +43,9 @@ func (c *undoCommand) Run(ctx context.Context) error {
 				printKey(string(action), key)
 			}
 		},
-		OnPrivateKey: func(key string) { printKey("private", key) },
-		OnProgress:   func(report *undo.Report) { printProgress("%s", formatUndoCounts(report)) },
+		OnPrivateKey:        func(key string) { printKey("private", key) },
+		OnUnknownAttributes: func(key string) { printKey("unknown-attributes", key) },
+		OnProgress:          func(report *undo.Report) { printProgress("%s", formatUndoCounts(report)) },
 	})
 	if err != nil && report != nil && !c.DryRun {
 		err = fmt.Errorf("%w; to continue, run the undo again with --to %s", err, c.To.UTC().Format(time.RFC3339Nano))
@@ -74,6 +75,9 @@ func formatUndoCounts(report *undo.Report) string {
 		counts[undo.ActionUndelete], counts[undo.ActionRevert], counts[undo.ActionHide], counts[undo.ActionSkip])
 	if count := counts[undo.ActionUnknown]; count > 0 {
 		text += fmt.Sprintf("; %d unchanged, because the index no longer shows their state of that time", count)
+	}
+	if count := report.UnknownAttributesCount; count > 0 {
+		text += fmt.Sprintf("; %d returned with their last tags and ACL, because the former ones are unknown", count)
 	}
 	if report.PrivateCount > 0 {
 		text += fmt.Sprintf("; %d made private, because the bucket refuses public ACLs", report.PrivateCount)

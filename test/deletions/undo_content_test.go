@@ -22,3 +22,16 @@ func TestUndoRevertsAnOverwriteWithTheSameMD5(t *testing.T) {
 	photos.RequireObject("photo", original)
 	require.Zero(t, runUndo(t, c, target, "photos")[undo.ActionRevert])
 }
+
+func TestUndoIsIdempotentAcrossAReencryption(t *testing.T) {
+	c := startSmallCluster(t)
+	photos := c.CreateVersionedBucket("photos")
+	content := photos.PutRandomObject("photo", 10)
+	target := markTime()
+	require.NoError(t, photos.DeleteObject(t.Context(), "photo"))
+	require.EqualValues(t, 1, runUndo(t, c, target, "photos")[undo.ActionUndelete])
+	c.Run("data-key", "rotate", "--now")
+	c.Run("data-key", "reencrypt")
+	require.Zero(t, runUndo(t, c, target, "photos")[undo.ActionRevert])
+	photos.RequireObject("photo", content)
+}

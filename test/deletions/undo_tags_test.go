@@ -3,6 +3,7 @@ package deletions
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,4 +81,35 @@ func TestUndoRevertsChangesOfTagsAndACL(t *testing.T) {
 		}
 	}
 	require.Contains(t, []int{1, 2}, unknownCount, "two states were dropped, of which one may be the first")
+}
+
+func TestUndoRestoresContentWhoseTagsAreUnknown(t *testing.T) {
+	c := startSmallCluster(t)
+	photos := c.CreateVersionedBucket("photos")
+	for _, key := range []string{"deleted", "overwritten"} {
+		content := photos.PutRandomObject(key, 10)
+		// The history has room for only one of these states.
+		var changeTimes []time.Time
+		for _, letter := range []string{"a", "b", "c"} {
+			var tags []types.Tag
+			for index := range 10 {
+				tags = append(tags, types.Tag{Key: new(fmt.Sprint(index)), Value: new(strings.Repeat(letter, 256))})
+			}
+			_, err := photos.Client.PutObjectTagging(t.Context(),
+				&s3.PutObjectTaggingInput{Bucket: &photos.Name, Key: &key, Tagging: &types.Tagging{TagSet: tags}})
+			require.NoError(t, err)
+			changeTimes = append(changeTimes, markTime())
+		}
+		var output strings.Builder
+		for _, target := range changeTimes[:2] {
+			if key == "deleted" {
+				require.NoError(t, photos.DeleteObject(t.Context(), key))
+			} else {
+				photos.PutRandomObject(key, 20)
+			}
+			output.WriteString(c.Run("undo", "photos/"+key, "--to", target.Format(time.RFC3339Nano)))
+			photos.RequireObject(key, content)
+		}
+		require.Contains(t, output.String(), "unknown-attributes\tphotos/"+key)
+	}
 }

@@ -35,6 +35,9 @@ type change struct {
 	attributes *model.Attributes
 	// isSourceUncertain means that the manifest of source, unlike a listing, leaves the key's former state open.
 	isSourceUncertain bool
+	// hasUnknownAttributes means that only the tags and the ACL at the target time are uncertain. The content of
+	// source then returns with its last ones.
+	hasUnknownAttributes bool
 }
 
 // planChange returns the change that gives a key its state at targetTime, in milliseconds since the Unix

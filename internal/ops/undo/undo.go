@@ -43,6 +43,8 @@ type Options struct {
 	OnProgress func(*Report)
 	// OnPrivateKey receives each key that gets a private version for a public one, because the bucket refuses that ACL.
 	OnPrivateKey func(key string)
+	// OnUnknownAttributes receives each key that Report.UnknownAttributesCount counts.
+	OnUnknownAttributes func(key string)
 }
 
 // Report is the outcome of a run.
@@ -51,6 +53,9 @@ type Report struct {
 	KeyCount     int64            `json:"keys"`
 	ActionCounts map[Action]int64 `json:"actions"`
 	PrivateCount int64            `json:"made_private"`
+	// UnknownAttributesCount counts the keys whose version returned with its last tags and ACL, because the index
+	// does not show those of Options.Time.
+	UnknownAttributesCount int64 `json:"unknown_attributes"`
 	// ReversalTime precedes every version that this or an earlier undo to the same time has added. It is zero if
 	// there is none.
 	ReversalTime time.Time `json:"reverse_with,omitzero"`
@@ -151,6 +156,10 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 		if done.isCommitted() && done.losesPublicACL {
 			u.report.PrivateCount++
 			u.OnPrivateKey(done.newest.Key)
+		}
+		if done.isCommitted() && done.hasUnknownAttributes {
+			u.report.UnknownAttributesCount++
+			u.OnUnknownAttributes(done.newest.Key)
 		}
 	}
 	u.report.KeyCount += int64(len(keys))
@@ -281,7 +290,11 @@ func (u *undoer) visitChanges(ctx context.Context, changes []*change, visit func
 		planned.losesPublicACL = u.bucket.CheckNewACL(expected.IsPublic) != nil
 		linked := expected
 		linked.IsPublic = linked.IsPublic && !planned.losesPublicACL
-		visit(planned, exists && sharesContent(newest, source) &&
+		hasContent := exists && u.sharesContent(newest, source)
+		if hasContent && planned.hasUnknownAttributes {
+			planned.isSourceUncertain = true
+		}
+		visit(planned, hasContent &&
 			(reflect.DeepEqual(newest.Attributes, expected) || reflect.DeepEqual(newest.Attributes, linked)))
 	}
 	return nil
@@ -292,17 +305,22 @@ func (u *undoer) selectAttributes(planned *change, source *model.Object) model.A
 	if u.UndoesOnlyDeletes {
 		return source.Attributes
 	}
+	// The removed version that hid a promoted source may be the one of that time.
+	planned.isSourceUncertain = source.PromotedAt > u.Time.UnixMilli()
 	attributes, replacedAt, isKnown := source.FindAttributesAt(u.Time.UnixMilli())
+	if !isKnown || (replacedAt != 0 && replacedAt <= u.repetitionEnd) {
+		planned.hasUnknownAttributes = true
+		return source.Attributes
+	}
 	if replacedAt != 0 {
 		planned.attributes = &attributes
 	}
-	// The removed version that hid a promoted source may be the one of that time.
-	planned.isSourceUncertain = !isKnown || source.PromotedAt > u.Time.UnixMilli() ||
-		(replacedAt != 0 && replacedAt <= u.repetitionEnd)
 	return attributes
 }
 
 // sharesContent compares the blobs, because different contents can have the same MD5 digest and the same CRC.
-func sharesContent(first, second *model.Object) bool {
-	return first.MD5 == second.MD5 && slices.Equal(first.Blobs, second.Blobs)
+// A version from an undo to u.Time had the blobs of source until a re-encryption gave each its own.
+func (u *undoer) sharesContent(newest, source *model.Object) bool {
+	return newest.MD5 == source.MD5 &&
+		(newest.Origin.UndoTarget == u.Time.UnixMilli() || slices.Equal(newest.Blobs, source.Blobs))
 }
