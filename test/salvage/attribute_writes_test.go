@@ -2,9 +2,12 @@ package salvage
 
 import (
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
 )
 
 func TestRestoreKeepsEmptyObjects(t *testing.T) {
@@ -41,5 +44,39 @@ func TestRestoreKeepsACopyOntoItself(t *testing.T) {
 		head, err := c.photos.Client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &c.photos.Name, Key: &key})
 		require.NoError(t, err)
 		require.Equal(t, map[string]string{"caption": "new"}, head.Metadata)
+	}
+}
+
+func TestRollbackKeepsAnObjectThatWasLaterCopiedOntoItself(t *testing.T) {
+	c, archive := startUnreplicatedCluster(t, 1), t.TempDir()
+	objects := c.putMultipartObjects(2)
+	objects["photo"] = c.photos.PutRandomObject("photo", 100)
+	follower := c.StartBackupFollower(archive)
+	c.WaitUntilArchived(archive)
+	require.NoError(t, follower.Process.Kill())
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(5) })
+	until := time.Now().Format(time.RFC3339Nano)
+	for key := range objects {
+		input := &s3.CopyObjectInput{
+			Bucket: &c.photos.Name, Key: &key, CopySource: new(c.photos.Name + "/" + key),
+			Metadata: map[string]string{"caption": "mistake"}, MetadataDirective: "REPLACE",
+		}
+		if key == "video1" {
+			input.ServerSideEncryption = "AES256" // Such a copy gets another ETag.
+		}
+		_, err := c.photos.Client.CopyObject(t.Context(), input)
+		require.NoError(t, err)
+	}
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(int64(len(objects))) })
+	c.wipeMembers()
+	c.Run("restore", "--until", until, archive)
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForReadiness("gateway-1")
+	c.photos.RequireObjects(objects)
+	for key := range objects {
+		head, err := c.photos.Client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &c.photos.Name, Key: &key})
+		require.NoError(t, err)
+		require.Empty(t, head.Metadata)
 	}
 }

@@ -12,9 +12,11 @@ import (
 // repairVersions gives each version of key that lacks a blob the bytes of a copy with the same content. It runs after
 // the uploads of key have been salvaged, and ignores their identities, times and receipts: those depend on the
 // sequence of earlier restores, and a version without bytes would be dropped. handled are the uploads of that step.
+// A client's upload counts as a copy too: a copy of an object onto itself releases the former blobs.
 func (s *salvager) repairVersions(ctx context.Context, bucket, key string, pieces []*piece, handled []*upload) error {
 	copies := slices.DeleteFunc(listLostUploads(pieces, s.report.Lineage), func(found *upload) bool {
-		return found.last == nil || (!found.last.IsSalvageCopy && found.last.ResealedVersion == 0)
+		return found.last == nil ||
+			(found.failure != "" && !found.last.IsSalvageCopy && found.last.ResealedVersion == 0)
 	})
 	if len(copies) == 0 {
 		return nil
@@ -44,7 +46,8 @@ func (s *salvager) repairVersions(ctx context.Context, bucket, key string, piece
 func (s *salvager) repairVersion(ctx context.Context, bucketName string, version *model.Object, copies []*upload) {
 	var failure error
 	for _, found := range copies {
-		if found.getSize() != version.Size || !found.hasETag(version.FormatETag()) {
+		// A copy of a multipart object can have another ETag.
+		if found.getSize() != version.Size || (version.PartCount == 0 && !found.hasETag(version.FormatETag())) {
 			continue
 		}
 		isEqual, err := s.hasContentOf(ctx, found, version)
