@@ -6,7 +6,7 @@
 
 **Cause.** The check for a remaining majority asked only whether members answer, which needs no disk.
 
-**Fix.** A member that reports a stalled disk does not count, nor does a leader with one. The command retries until its timeout, because a stall may be brief.
+**Fix.** A member that reports a stalled disk does not count, nor does a leader with one.
 A disk that has hung for less than about 3 s has not been reported yet.
 
 **Test.** `TestRemovalCountsNoMemberWithAStalledDisk`.

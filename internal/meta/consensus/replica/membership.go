@@ -175,6 +175,13 @@ func (c *Core) checkRemainingMajority(removedName string, members []model.Member
 		return model.Errorf(code, "without %q only %d of %d voters are reachable, which is no majority",
 			removedName, countVoters(usable), voterCount)
 	}
+	code := model.CodeUnavailable
+	usable = slices.DeleteFunc(usable, func(member model.Member) bool {
+		return member.ID != c.state.ID && c.now < c.getPeer(member.ID).slowDiskUntil
+	})
+	if countVoters(usable) <= voterCount/2 {
+		code = model.CodeInvalidRequest // A retry would succeed as soon as the slow disk has no work.
+	}
 	usable = slices.DeleteFunc(usable, func(member model.Member) bool {
 		if member.ID == c.state.ID {
 			return c.isStalled()
@@ -182,7 +189,7 @@ func (c *Core) checkRemainingMajority(removedName string, members []model.Member
 		return c.getPeer(member.ID).report.IsStalled
 	})
 	if countVoters(usable) <= voterCount/2 {
-		return model.Errorf(model.CodeUnavailable,
+		return model.Errorf(code,
 			"without %q only %d of %d voters are reachable and have no stalled disk, which is no majority",
 			removedName, countVoters(usable), voterCount)
 	}

@@ -159,3 +159,16 @@ func TestNewLeaderLetsARemovalBeRetriedUntilItHasHeardFromAllMembers(t *testing.
 	c.runTicks(ticksPerSecond)
 	require.NoError(t, c.removeMember(removed.name))
 }
+
+func TestRemovalIsRefusedBetweenTheStallsOfASlowDisk(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	followers := c.listFollowers()
+	followers[0].isDiskStalled = true
+	c.commit(1)
+	c.runTicks(4 * ticksPerSecond)
+	followers[0].isDiskStalled = false
+	c.runTicks(2 * ticksPerSecond)
+	require.Equal(t, model.CodeInvalidRequest, model.CodeOf(c.removeMember(followers[1].name)))
+	c.runTicks(10 * ticksPerSecond)
+	require.NoError(t, c.removeMember(followers[1].name))
+}

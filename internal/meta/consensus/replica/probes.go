@@ -13,6 +13,8 @@ const (
 	silenceTicks = 3
 	// reportTicks is the time between the leader's probes of a healthy member.
 	reportTicks = ticksPerSecond
+	// slowDiskTicks is how long a report of a stall counts. A slow disk ends its stall with each completed write.
+	slowDiskTicks = 10 * ticksPerSecond
 )
 
 // peer is what this member knows about another. The times are values of Core.now.
@@ -26,6 +28,8 @@ type peer struct {
 	previousCommitAt int
 	// appliedIndex is from the peer's last response to this member as its leader.
 	appliedIndex uint64
+	// slowDiskUntil is slowDiskTicks after the last report of a stall that this member's disk did not share.
+	slowDiskUntil int
 }
 
 func (c *Core) getPeer(id uint64) *peer {
@@ -161,6 +165,9 @@ func (c *Core) learnFromReport(report wire.MemberReport) {
 	}
 	peer := c.getPeer(report.ID)
 	peer.report, peer.reportedAt = report, c.now
+	if report.IsStalled && max(c.appends.idleTicks, c.applies.idleTicks) < stallTicks/2 {
+		peer.slowDiskUntil = c.now + slowDiskTicks
+	}
 	// A leader sends no MsgAppResp, so report.Applied is the only record of its durable log.
 	c.noteAcknowledgement(report.ID, report.Applied)
 	c.notePeerLog(report.ID, report.LastEntry, report.IsStalled)
