@@ -24,6 +24,10 @@ type AttributeHistory struct {
 	ChangedAt int64
 	// Former has the states that are still known, oldest first.
 	Former []FormerAttributes
+	// AddedTagMask has bit n set if the version's tag n is not sealed in the descriptor of its last blob.
+	AddedTagMask uint64
+	// SealedTagRemovedAt is when the version first lost a tag that its last blob holds, or zero.
+	SealedTagRemovedAt int64
 }
 
 // FormerAttributes are the tags and the ACL of a version from SetAt, which is zero for the first, until ReplacedAt.
@@ -47,6 +51,7 @@ func (o *Object) RecordAttributeChange(changedAt int64, newTags []Pair, keepsFor
 		Tags: o.Attributes.Tags, IsPublic: o.Attributes.IsPublic,
 	}
 	history.ChangedAt, history.Former = replaced.ReplacedAt, slices.Clone(history.Former)
+	history.trackSealedTags(o.Attributes.Tags, newTags)
 	if keepsFormer {
 		history.Former = append(history.Former, replaced)
 	}
@@ -67,6 +72,32 @@ func (o *Object) RecordAttributeChange(changedAt int64, newTags []Pair, keepsFor
 	o.History = &history
 }
 
+func (h *AttributeHistory) trackSealedTags(oldTags, newTags []Pair) {
+	addedTagMask := uint64(1)<<len(newTags) - 1
+	for oldIndex, tag := range oldTags {
+		if h.AddedTagMask&(1<<oldIndex) != 0 {
+			continue
+		}
+		if newIndex := slices.Index(newTags, tag); newIndex >= 0 {
+			addedTagMask &^= 1 << newIndex
+		} else if h.SealedTagRemovedAt == 0 {
+			h.SealedTagRemovedAt = h.ChangedAt
+		}
+	}
+	h.AddedTagMask = addedTagMask
+}
+
+// HasRemovedSealedTag reports whether the version's blobs hold a tag that it has lost. h may be nil.
+func (h *AttributeHistory) HasRemovedSealedTag() bool { return h != nil && h.SealedTagRemovedAt != 0 }
+
+// CopyForSharedBlobs returns the history of a new version with the same blobs. h and the result may be nil.
+func (h *AttributeHistory) CopyForSharedBlobs() *AttributeHistory {
+	if !h.HasRemovedSealedTag() {
+		return nil
+	}
+	return &AttributeHistory{SealedTagRemovedAt: h.SealedTagRemovedAt}
+}
+
 // FindAttributesAt returns the attributes that the version had at targetTime, and when they were replaced, or zero.
 // isKnown is false if its history lacks them.
 func (o *Object) FindAttributesAt(targetTime int64) (attributes Attributes, replacedAt int64, isKnown bool) {
@@ -83,17 +114,17 @@ func (o *Object) FindAttributesAt(targetTime int64) (attributes Attributes, repl
 	return attributes, 0, false
 }
 
-// GetTagsReplacedAt returns when the oldest removed tags that h holds were replaced, or zero. h may be nil.
+// GetTagsReplacedAt returns when the oldest removed tags in h or in the blobs were replaced, or zero. h may be nil.
 func (h *AttributeHistory) GetTagsReplacedAt() int64 {
 	if h == nil {
 		return 0
 	}
 	for _, former := range h.Former {
-		if former.HasRemovedTags {
+		if former.HasRemovedTags && (h.SealedTagRemovedAt == 0 || former.ReplacedAt < h.SealedTagRemovedAt) {
 			return former.ReplacedAt
 		}
 	}
-	return 0
+	return h.SealedTagRemovedAt
 }
 
 func (h *AttributeHistory) appendEncoding(data []byte) []byte {
@@ -109,7 +140,7 @@ func (h *AttributeHistory) appendEncoding(data []byte) []byte {
 		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(former.SetAt)), uint64(former.ReplacedAt))
 		data = appendPairs(append(data, flags), former.Tags)
 	}
-	return data
+	return binary.AppendUvarint(binary.AppendUvarint(data, h.AddedTagMask), uint64(h.SealedTagRemovedAt))
 }
 
 func (r *fieldReader) readAttributeHistory() *AttributeHistory {
@@ -122,5 +153,6 @@ func (r *fieldReader) readAttributeHistory() *AttributeHistory {
 		former.Tags = r.readPairs()
 		return former
 	})
+	history.AddedTagMask, history.SealedTagRemovedAt = r.readUvarint(), int64(r.readUvarint())
 	return history
 }

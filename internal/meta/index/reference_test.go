@@ -57,7 +57,7 @@ func (r *reference) removeVersion(key string, version model.VersionID) (result i
 
 func (r *reference) addVersion(object model.Object, now int64) indexcmd.CommandResult {
 	object.Version, object.ModifiedAt, object.PromotedAt = model.VersionID(r.assignID()), now, 0
-	object.IsNullVersion, object.History = r.versioning != model.VersioningEnabled, nil
+	object.IsNullVersion, object.History = r.versioning != model.VersioningEnabled, object.History.CopyForSharedBlobs()
 	object.Origin = model.VersionOrigin{IsKnown: r.versioning != model.VersioningOff}
 	latest := r.findVersion(object.Key, model.LatestVersion)
 	if object.Origin.IsKnown && latest != nil && !latest.IsDeleteMarker {

@@ -24,7 +24,7 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 	}
 	for _, bucket := range listing.Buckets {
 		holdsCopies := salvage.HoldsCopies(&bucket)
-		if !holdsCopies && (!isSelected(bucket) || bucket.Versioning == model.VersioningOff) {
+		if !holdsCopies && !isSelected(bucket) {
 			continue
 		}
 		keyCount, heldCount, example := 0, 0, ""
@@ -42,13 +42,18 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 			return nil, fmt.Errorf("list the versions of %s: %w", bucket.Name, err)
 		}
 		reason := "it keeps %d old versions, delete markers and versions with former tags from before that time, " +
-			"such as %q; remove them by version ID, or let a lifecycle rule expire them"
+			"such as %q; remove them by version ID, or let a lifecycle rule expire them; " +
+			"copy a current version onto itself first"
+		if bucket.Versioning == model.VersioningOff {
+			reason = "the blobs of %d objects, such as %q, hold tags that were removed before that time; " +
+				"copy each object onto itself, or delete it"
+		}
 		if holdsCopies {
 			reason = "it keeps %d versions from a restore, such as %q, which may be copies of deleted objects"
 		}
 		if heldCount > 0 {
 			holders = append(holders, Holder{KindBucket, bucket.Name, fmt.Sprintf(reason, heldCount, example)})
-		} else if c.VersionsGoneAt.IsZero() {
+		} else if c.VersionsGoneAt.IsZero() && bucket.Versioning != model.VersioningOff {
 			clearedBuckets = append(clearedBuckets, Holder{
 				KindBucket, bucket.Name, "it has no version of that time left, but may have removed one just now",
 			})
@@ -77,14 +82,22 @@ func (c *checker) appendVersionsGoneAdvice(holders, clearedBuckets []Holder) []H
 	return append(holders, clearedBuckets...)
 }
 
-// checkDeletedBuckets covers the versions that a bucket may have kept until it was deleted.
+// checkDeletedBuckets covers the versions that a bucket may have kept until it was deleted, and the tags that the
+// blobs of an object may have kept until it was removed.
 func (c *checker) checkDeletedBuckets(ctx context.Context) ([]Holder, error) {
 	result, _, err := c.index.Query(ctx, indexquery.Query{Settings: true})
-	if err != nil || !c.VersionsGoneAt.IsZero() || result.Settings.VersionedBucketDeletedAt < c.Before.UnixMilli() {
+	if err != nil || !c.VersionsGoneAt.IsZero() {
 		return nil, err
 	}
-	return []Holder{{Kind: KindBucket, Reason: "a bucket with versioning was deleted after that time, and may have " +
-		"kept a version until then"}}, nil
+	switch before := c.Before.UnixMilli(); {
+	case result.Settings.VersionedBucketDeletedAt >= before:
+		return []Holder{{Kind: KindBucket, Reason: "a bucket with versioning was deleted after that time, " +
+			"and may have kept a version until then"}}, nil
+	case result.Settings.SealedTagReleasedAt >= before:
+		return []Holder{{Kind: KindBucket, Reason: "an object whose blobs held a removed tag " +
+			"was deleted or replaced after that time"}}, nil
+	}
+	return nil, nil
 }
 
 // countHeldVersions counts the versions that were deleted or overwritten before a time, in milliseconds

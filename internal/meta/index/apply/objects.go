@@ -118,7 +118,7 @@ var errNoSuchKey = model.Errorf(model.CodeNoSuchKey, "the key does not exist")
 func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.CommandResult {
 	object.Version, object.ModifiedAt = model.VersionID(t.assignID()), t.selectVersionTime(key)
 	object.PromotedAt, object.SharesDate = 0, t.isDateShared(key, object)
-	object.History = nil
+	object.History = object.History.CopyForSharedBlobs()
 	object.IsNullVersion = key.bucket.Versioning != model.VersioningEnabled
 	t.recordOrigin(key, object)
 	var replaced *rows.Version
@@ -127,6 +127,7 @@ func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.Co
 	}
 	if replaced != nil {
 		t.releaseVersionBlobs(replaced.Blobs)
+		t.recordSealedTagRelease(replaced.History)
 		if !replaced.IsCurrent {
 			t.deleteHistoryRow(key.ObjectKey, replaced)
 			t.recordRemovedDelete(key, replaced)
@@ -243,6 +244,7 @@ func (t *Transaction) deleteObject(
 // removeVersion removes one version for good. If it was the newest, the next one takes over.
 func (t *Transaction) removeVersion(key keyState, row *rows.Version) {
 	t.releaseVersionBlobs(row.Blobs)
+	t.recordSealedTagRelease(row.History)
 	if !row.IsCurrent {
 		t.deleteHistoryRow(key.ObjectKey, row)
 		if key.current != nil {

@@ -107,6 +107,10 @@ func (t *Transaction) replaceBlobs(command *indexcmd.ReplaceBlobs) (result index
 	}
 	replaced := *row
 	replaced.Blobs, replaced.Seals = command.Blobs, command.Seals
+	if row.History != nil {
+		replaced.History = new(*row.History)
+		replaced.History.AddedTagMask = 0
+	}
 	if err := t.linkUploadedBlobs(key.ObjectKey, command.Upload, &replaced.Object, command.Placement); err != nil {
 		return result, err
 	}
@@ -127,6 +131,12 @@ func (t *Transaction) expireAttributes(command *indexcmd.ExpireAttributes) {
 			func(former model.FormerAttributes) bool { return former.ReplacedAt <= command.ReplacedUntil })
 		row.History = &history
 		t.storeEditedVersion(key, row)
+	}
+}
+
+func (t *Transaction) recordSealedTagRelease(history *model.AttributeHistory) {
+	if history.HasRemovedSealedTag() {
+		t.Settings.SealedTagReleasedAt = max(t.Settings.SealedTagReleasedAt, t.LeaderTime, t.batch.time)
 	}
 }
 

@@ -1,0 +1,17 @@
+# `check-erased` missed deleted tags on the data disks
+
+**Found by** the independent test of the fixes for `undo` and the erasure check.
+
+**How it showed.** The command exited with 0 after a `DeleteObjectTagging`. The restore of a backup from before the upload then returned the tags.
+
+**Cause.** The descriptor of an upload's last blob holds its tags for salvage, and a change of tags rewrites only the index.
+
+**Fix.** From format 4 the manifest records the first removal of such a tag. The check names the bucket until that version is gone, and counts the erasure from then.
+
+**Cost.** The check lists buckets without versioning too. Erasing such a tag takes a copy of the object onto itself. A changed manifest has 2 to 8 more bytes.
+
+**Rejected.** Without tags in descriptors, a restore would lose them. A rewrite for each change of tags would copy the whole object.
+
+**Not covered.** A tag that is removed while a re-encryption or a copy onto itself is writing it into new blobs. A tag that a re-encryption has sealed, and that an `undo` then removes.
+
+**Test.** `TestErasureCheckReportsRemovedTagsOfAnUpload` in `test/deletions`.
