@@ -1,27 +1,29 @@
 # An upload that its client had abandoned undid later writes behind nginx
 
-**Found by** the second independent test of the core.
+**Found by** the second independent test of the core, and for a pause by the independent test of the first fix.
 
 **How it showed.** Packets from nginx 1.22.1 to a gateway were dropped for 4 s. Clients gave up on uploads of 101 to 500 kB, and a client at another
-address deleted or overwrote the keys. When the link returned, 1 to 28% of those uploads committed.
+address deleted or overwrote the keys. When the link returned, 1 to 28% of those uploads committed. After a pause of nginx, small uploads did too.
 
-**Cause.** nginx does not watch a client while it waits to send a streamed body, and sometimes misses the close afterwards. The gateway saw a new
-request on an open connection.
+**Cause.** nginx ignores a close that it learns of while it still streams a body, and gets no second event. On an idle connection to a gateway it also
+sends a request before it checks its client. The gateway saw a new request on an open connection.
 
-**Fix.** The configuration sends the time at which nginx began to forward the request, in `X-Photostore-Forwarded-At`. The gateway starts the delay of
-invariant I6 there. No wait for bytes advances that start, so a cut within the body is covered too. The gateway assumes that the two clocks agree,
-and corrects that as far as a request proves it wrong: none is forwarded after it arrives, or before its predecessor on the connection arrived.
+**Fix.** The configuration opens a new connection for each write. A failed link fails that connect, and nginx checks its client while it connects.
+`proxy_send_timeout` drops an upload that stalls for 15 s.
+
+**Failed attempt.** nginx sent the time at which it forwarded a request, and the gateway started the delay of invariant I6 there. That covered a stall
+within the body, but no pause. It was removed: a skew of 5 s refused sequential writes, slow clients got 503 without a fault, a restore ordered
+uploads by their starts, and a proxy's clock could backdate an acknowledged write.
 
 | Option | Rejected on paper, because |
 |---|---|
+| That time, only to refuse | The gateway cannot tell a stalled link from a slow client, so slow clients would still get 503 |
 | `proxy_request_buffering on` | Every upload, of up to 5 GiB, would lie unencrypted on the proxy's disk |
-| A short `proxy_send_timeout` | Ordinary backpressure would fail uploads |
-| Start the delay at the connection's previous request, without a clock | It may be 2 s old, so sequential overwrites would get 503 |
+| A `proxy_send_timeout` of 250 ms | Ordinary backpressure would fail uploads |
 
-**Cost.** Behind nginx, a slow client's sending time counts as delay. Its upload gets 503, or is backdated, if a write to the same key overtakes it.
-A proxy with a slow clock can cause 503 for overwrites until it has reused a connection within 250 ms.
+**Cost.** One TCP handshake between nginx and a gateway for each write. An upload that its gateway does not read for 15 s gets 504.
 
-**What remains.** A delay before nginx reads the request's header shows only in the signature's date. A proxy's fast clock hides that much delay until one
-of its writes has reached the gateway's process on time.
+**What remains.** A pause of nginx, or a shorter stall of its link, that begins within a streamed body still hides the close:
+`TestKnownBugNginxDropsAnUploadAbandonedDuringItsPause` and `TestKnownBugNginxDropsAnUploadAbandonedDuringALinkStall`.
 
-**Tests.** `TestDelayIncludesTheTransitFromAProxy`, `TestProxyOffsetChangesOnlyAsFarAsARequestProves` and `TestNginxConfigurationSetsForwardedAt`.
+**Test.** `TestNginxSendsEachWriteOnANewConnection`.

@@ -57,7 +57,6 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	defer func() {
 		now := s.clock.getUptime()
 		socket.endRequest(now)
-		socket.previousRequestAt = startedAt
 		if socket.skipsBody {
 			httpserver.SkipBody(writer)
 		}
@@ -70,7 +69,6 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	gate, client := s.readGate, metaclient.NoRequester
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		socket.requester = s.newRequester(socket, startedAt)
-		socket.requester.recordForwarding(request)
 		gate, client = s.writeGate, socket.requester
 		if request.TLS != nil && (request.ContentLength < 0 || request.ContentLength > maxSmallUploadSize) {
 			s.sockets.chargeRecordBuffer(socket)

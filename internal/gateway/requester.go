@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -32,10 +31,6 @@ type requester struct {
 	readMarks []uptime
 	// sendingAt is an uptime at which the client had not finished sending, or zero.
 	sendingAt atomic.Int64
-	// forwardedAt replaces the bound of the receiveTimer if isForwarded is set. The gateway cannot tell a wait for
-	// the proxy's client from a wait for the link to the proxy, during which that client may have left.
-	forwardedAt uptime
-	isForwarded bool
 }
 
 // newRequester is called when the header of a request has been read, at startedAt.
@@ -52,18 +47,6 @@ func (s *server) newRequester(client *clientSocket, startedAt uptime) *requester
 		server: s, socket: client, startedAt: startedAt,
 		earliestArrival: client.receive.getSendingAt(), arrivedAt: s.clock.getUptime() - age,
 	}
-}
-
-// recordForwarding applies the forwardedAtHeader of request, if it has one.
-func (r *requester) recordForwarding(request *http.Request) {
-	now := time.Now()
-	elapsed := now.Sub(r.server.clock.origin)
-	var maxTransit time.Duration
-	if r.socket.previousRequestAt != 0 {
-		maxTransit = elapsed - r.socket.previousRequestAt
-	}
-	transit, isForwarded := r.server.proxyClocks.measureTransit(request, now, maxTransit)
-	r.forwardedAt, r.isForwarded = min(elapsed-transit, r.earliestArrival), isForwarded
 }
 
 // recordRead takes one read of the body from the client's socket.
@@ -86,13 +69,10 @@ func (r *requester) CheckConnected() error {
 }
 
 func (r *requester) GetTiming() metaclient.RequestTiming {
-	origin, sendingAt := r.server.clock.origin, r.socket.receive.getSendingAt()
-	if r.isForwarded {
-		sendingAt = r.forwardedAt
-	}
+	origin := r.server.clock.origin
 	return metaclient.RequestTiming{
 		ArrivedAt:    origin.Add(r.arrivedAt),
-		DelayStart:   origin.Add(max(sendingAt, uptime(r.sendingAt.Load()))),
+		DelayStart:   origin.Add(max(r.socket.receive.getSendingAt(), uptime(r.sendingAt.Load()))),
 		ConnectionID: r.socket.connectionID,
 	}
 }

@@ -67,7 +67,6 @@ type server struct {
 	listeners []net.Listener
 	// certificates is nil without HTTPS.
 	certificates *certificateSource
-	proxyClocks  proxyClocks
 }
 
 // newServer returns a server whose handler the caller sets. spoolFile may be nil.

@@ -58,8 +58,6 @@ type clientSocket struct {
 	requester *requester
 	// spooled, unless nil, has the bytes that precede any later write.
 	spooled *spool.Queue
-	// previousRequestAt is when the header of the last completed request was read, or zero.
-	previousRequestAt uptime
 }
 
 func (s *clientSocket) beginRequest(request *http.Request) {
