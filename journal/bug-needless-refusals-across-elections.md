@@ -18,12 +18,13 @@ the identity of that clock and the last entry. A start that finds the same clock
 **What remains.** A write whose 250 ms ended before the new leader's last entry, or before its first start after a reboot, can still be refused. Only wall clocks could
 date the log across a reboot, and a wrong one would then break I6. The time of the boot is no bound either, because the disk may come from a host that was still running then.
 
-A delayed write also still gets 503 if the key's tags or ACL change meanwhile. Behind a proxy that change may come from the write's own client, after it has given up,
-so the write must not follow it. It cannot precede it either: a reader may have seen the new tags on the old content. The refusal is then the only safe answer.
+A large write also still gets 503 if the key's tags or ACL change meanwhile. Behind a proxy that change may come from the write's own client, after it has given up,
+so the write must not follow it. It cannot precede it either: a reader may have seen the new tags on the old content. The refusal is the only safe answer.
 
-**Tags and ACLs.** On a healthy cluster that refused a copy of 192 MiB whose key was being tagged. Such a change now waits for the key's internal uploads, so it commits second
-(`TestChangeOfTagsFollowsALargeWriteInProgress`). No rule of the index changed. Each change costs one more read of the index, and up to 10 s beside a large write, even one of a slow client.
-It can itself get 503 if a later request overtakes it meanwhile. A write of up to 8 MiB has no internal upload, and one that is older than 10 s is not awaited, so both can still be refused.
+**Failed attempt for tags and ACLs.** On a healthy cluster that rule refuses a copy of 192 MiB whose key is being tagged. Letting such a change wait up to 10 s for the key's
+internal uploads saved the copy. But an independent test found that five to seven of eight changes beside a slow or crashed upload then got 503 after seconds, including
+those that made the object private. The wait was removed. Waiting only for copies would keep the cause: the wait must count as delay, so any later request that commits first,
+through any gateway, refuses the waiting change. Not tried: a queue at the metadata leader that releases the changes in their order of arrival.
 
 **Tests.** `TestWriteThatWaitedForAnElectionFollowsTheEarlierOnes`, `TestWriteThatWaitedForARestartOfAllMembersSucceeds` and `TestAppendTimeRequiresTheSameClockAndLastEntry`.
 `TestKnownBugWriteThatWaitedForARebootOfAllMembersSucceeds` and `TestKnownBugDelayedWriteSucceedsAfterAChangeOfTags` show what remains.

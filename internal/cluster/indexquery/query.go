@@ -149,8 +149,6 @@ type ListUploadsQuery struct {
 	Range ListRange `cbor:"1,keyasint"`
 	// AfterUpload, unless zero, starts the page at the uploads of Range.After that are newer.
 	AfterUpload model.UploadID `cbor:"2,keyasint,omitempty"`
-	// IsUnlisted lists the internal and the completed uploads instead. A release before 0.4.0 ignores it.
-	IsUnlisted bool `cbor:"3,keyasint,omitempty"`
 }
 
 // UploadPage answers a ListUploadsQuery.

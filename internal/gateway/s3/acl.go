@@ -154,9 +154,6 @@ func (r *request) authorizeACLChange(isPublic bool) error {
 
 func (h *Handler) updateObject(r *request, update indexcmd.UpdateObject, status int) error {
 	update.Target, update.Version = r.getTarget(), r.version
-	if err := h.awaitLargeWrites(r); err != nil {
-		return err
-	}
 	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{UpdateObject: &update})
 	if err != nil {
 		return err

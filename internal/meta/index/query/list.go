@@ -155,11 +155,7 @@ func (v *View) listUploads(query *indexquery.ListUploadsQuery) (*indexquery.Uplo
 	if _, err := v.FindBucket(listRange.Bucket); err != nil {
 		return nil, err
 	}
-	table := rows.TableUpload
-	if query.IsUnlisted {
-		table = rows.TableUnlistedUpload
-	}
-	cursor := v.openTableCursor(table, listRange.Bucket, listRange.Prefix)
+	cursor := v.openTableCursor(rows.TableUpload, listRange.Bucket, listRange.Prefix)
 	defer cursor.close()
 	if query.AfterUpload == 0 {
 		cursor.SeekKey(listRange.After + "\x00")
