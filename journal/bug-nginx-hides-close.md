@@ -8,7 +8,7 @@ address deleted or overwrote the keys. When the link returned, 1 to 28% of those
 **Cause.** nginx ignores a close that it learns of while it still streams a body, and gets no second event. On an idle connection to a gateway it also
 sends a request before it checks its client. The gateway saw a new request on an open connection.
 
-**Fix.** The configuration opens a new connection for each write. A failed link fails that connect, and nginx checks its client while it connects.
+**Fix.** The configuration opens a new connection for each write. A failed link fails that connect, and nginx checks the client of a streamed upload while it connects.
 `proxy_send_timeout` drops an upload that stalls for 15 s.
 
 **Failed attempt.** nginx sent the time at which it forwarded a request, and the gateway started the delay of invariant I6 there. That covered a stall
@@ -25,5 +25,7 @@ uploads by their starts, and a proxy's clock could backdate an acknowledged writ
 
 **What remains.** A pause of nginx, or a shorter stall of its link, that begins within a streamed body still hides the close:
 `TestKnownBugNginxDropsAnUploadAbandonedDuringItsPause` and `TestKnownBugNginxDropsAnUploadAbandonedDuringALinkStall`.
+After a pause that preceded the requests, 4 of 12 abandoned uploads below 100,000 bytes still committed over HTTPS, and none of 48 larger ones.
+Probably nginx handles the close only after it has sent them.
 
 **Test.** `TestNginxSendsEachWriteOnANewConnection`.

@@ -64,7 +64,6 @@ That omits those that need a proxy, MinIO, rclone or a released binary.
 - The signing date test lost the case in which a fast clock steps back and the write succeeds. That write now gets 503, which is a recorded cost.
 - `TestOutageReportOfHungMembersArrivesWithinItsLifetime` passes on its best attempt, so it bounds no worst case.
 - The index's reference model builds the history of tags with the product's own function. `TestAttributeHistoryIsBoundedAndKeepsTheLongestState` checks that function.
-- `TestChangeOfTagsFollowsALargeWriteInProgress` cannot observe that the change is waiting. If load delays that request beyond the test's sleep, it passes without the overlap.
 - CI has HAProxy 2.6, so it does not reach the assertions of `TestKnownBugHAProxyReadsTheRestOfAnUploadWhoseGatewayDied` for HAProxy 3.0.
 - 17a18a2 gave up part of the rollback check for availability, and its tests followed. A witness round waits for a second rack only until `witnessSpreadTimeout`,
   and a restarted group serves with two of three data nodes silent. `TestKnownBugRollbackIsUnnoticedIfBothWitnessesStayDown` shows the loss that this allows.
