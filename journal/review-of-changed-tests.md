@@ -57,6 +57,18 @@ it read the wrong content in 10 of 10 runs. With the fix it passed 10 of 10.
 Up to 0b9a8de, the new cluster tests and most new tests of sockets and disks ran three times or more at a load average of 75 to 95 on 32 cores, and none failed.
 That omits those that need a proxy, MinIO, rclone or a released binary.
 
+## f5e91d1, and bdb21cc to 849ec8f, read by a fourth reviewer
+
+No test was removed, and no fault test changed.
+
+| Test | Finding |
+|---|---|
+| `TestAlignedRecordThatSharesABlockIsNotIsolated` | Weakened, and restored. Any extent but the fully padded one passed, even one that covers the neighbor. It now forbids an overlap, and fails if `PadExtent` pads the wrong side |
+| `TestErasureKeepsTheNeighborsOfAPackedRecordAtAnAlignedOffset` | As strict. Its precondition is an exact offset instead of a call of a removed function |
+| `TestKnownBugFullDiskWithoutAReserveStoresNoWitness` | It now uses an empty store. Its former case of one blob must succeed, in `TestFirstProgressOfASmallStoreOnAFullDiskUsesTheReserve` |
+| `TestRestoredDestinationIsComparedAgain` | Stricter. Its standby case required an overwrite that [lost data](bug-mirror-restored-destination.md). Each case now requires a hold, and the source's content after the acceptance. It also passes without the second that was added to its sleep |
+| `TestWipedDirectoryIsReportedWhileRunning` | As strict. It repeats only the removal of the directory |
+
 ## Limits that remain
 
 - The simulation's leader neither stores a commit's witness on data nodes nor compares signed dates. Other tests cover both, without its random schedules.

@@ -78,6 +78,10 @@ func TestAlignedRecordThatSharesABlockIsNotIsolated(t *testing.T) {
 		seg := catalog.Segment{RecordAlignment: pageSize}
 		seg.AddPackedExtents(entries)
 		padded := seg.GetPaddedExtent(entries[slices.Index(offsets, aligned)])
+		for _, e := range entries {
+			overlaps := int64(e.Offset) < padded.End && padded.Start < e.GetEndOffset()
+			require.Equal(t, e.Offset == aligned, overlaps, "overlap of %v with the record at %d", padded, e.Offset)
+		}
 		return padded == segment.Extent{Start: pageSize, End: 3 * pageSize}
 	}
 	require.True(t, areIsolated(0, 200, aligned, 3*pageSize))

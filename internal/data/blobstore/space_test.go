@@ -21,7 +21,8 @@ func TestDeletedSpaceReturnsToTheFileSystem(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnEachFileSystem(t, func(t *testing.T, options Options) {
-				options.minSegmentBytes = 4 << 20
+				// Batch boundaries decide where segments end, and so how much garbage stays below garbagePercent.
+				options.minSegmentBytes, options.ManualCommit = 4<<20, true
 				store := openStore(t, options)
 				emptyBytes := measureDirectory(t, options)
 				blobs := deleteAllButEvery(t, store,
