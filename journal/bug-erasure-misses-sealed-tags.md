@@ -10,6 +10,8 @@
 
 **Cost.** The check lists buckets without versioning too. Erasing such a tag takes a copy of the object onto itself. A changed manifest has 2 to 8 more bytes.
 
+**Failed attempt.** One time for the whole cluster let any bucket delay the check of all others, which `TestRecoveryUnderFaults` showed. There is now one for each of 64 hashes of the name.
+
 **Rejected.** Without tags in descriptors, a restore would lose them. A rewrite for each change of tags would copy the whole object.
 
 **Not covered.** A tag that is removed while a re-encryption or a copy onto itself is writing it into new blobs. A tag that a re-encryption has sealed, and that an `undo` then removes.

@@ -17,7 +17,7 @@ type checkErasedCommand struct {
 	adminFlags
 	Target              string        `arg:"" optional:"" placeholder:"BUCKET[/PREFIX]" help:"Look for old versions only here. All disks are checked in any case."`
 	Before              pastTime      `required:"" placeholder:"TIME" help:"A time such as 2027-01-08T14:05:00Z, or a duration before now such as 96h."`
-	VersionsGone        pastTime      `placeholder:"TIME" help:"For buckets with versioning, a time by which the deleted versions had expired or been removed."`
+	VersionsGone        pastTime      `placeholder:"TIME" help:"For buckets with versioning or removed tags, a time by which the deleted versions had expired or been removed."`
 	Backups             []string      `xor:"backups" sep:"none" type:"existingdir" placeholder:"DIRECTORY" help:"A directory that holds backups of the index. Repeat it for each."`
 	NoBackups           bool          `xor:"backups" help:"State that no backup is left."`
 	CheckedDestinations bool          `help:"State that you have checked the destination of every mirror."`

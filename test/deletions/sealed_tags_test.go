@@ -35,6 +35,8 @@ func TestErasureCheckReportsRemovedTagsOfAnUpload(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Contains(t, c.ListErasureHolders(before), "bucket:", "the erasure begins with the copy")
+	c.CreateBucket("other")
+	require.NotContains(t, c.ListErasureHolders(before, "other"), "bucket:")
 	holders := c.ListErasureHolders(before, "--versions-gone=0s")
 	require.NotContains(t, holders, "bucket:")
 	require.NotContains(t, holders, "bucket:photos")

@@ -73,6 +73,8 @@ type QueryResult struct {
 	OldestCompletion int64 `cbor:"59,keyasint,omitempty"`
 	// RemovedDeleteTimes has a time in the same unit, or zero, for each of Query.RemovedDeletes.
 	RemovedDeleteTimes []int64 `cbor:"140,keyasint,omitempty"`
+	// SealedTagReleaseTimes is that of rows.Header, and accompanies Settings.
+	SealedTagReleaseTimes map[uint8]int64 `cbor:"192,keyasint,omitempty"`
 	// GenerationLog has the most recent generations that are over, oldest first.
 	GenerationLog []GenerationEnd `cbor:"57,keyasint,omitempty"`
 }

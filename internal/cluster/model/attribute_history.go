@@ -156,3 +156,9 @@ func (r *fieldReader) readAttributeHistory() *AttributeHistory {
 	history.AddedTagMask, history.SealedTagRemovedAt = r.readUvarint(), int64(r.readUvarint())
 	return history
 }
+
+// HashBucketName has few results, which bounds the size of a map in the header of the index.
+func HashBucketName(name string) uint8 {
+	const hashCount = 64
+	return uint8(ComputeCRC([]byte(name)) % hashCount)
+}

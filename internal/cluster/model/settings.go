@@ -33,9 +33,6 @@ type Settings struct {
 	// VersionedBucketDeletedAt is when the last bucket with versioning was deleted, in milliseconds since the
 	// Unix epoch. It is stored from Format4.
 	VersionedBucketDeletedAt int64 `cbor:"90,keyasint,omitempty"`
-	// SealedTagReleasedAt is when the last version with AttributeHistory.SealedTagRemovedAt was removed, in
-	// milliseconds since the Unix epoch. It is stored from Format4.
-	SealedTagReleasedAt int64 `cbor:"92,keyasint,omitempty"`
 	// LostVersionCount counts the versions that were removed because no disk had their bytes, from Format4 on.
 	LostVersionCount int64 `cbor:"91,keyasint,omitempty"`
 	// IsClosed is set by a restore, whose index may have revoked access keys and outdated ACLs. S3

@@ -89,11 +89,17 @@ func (c *checker) checkDeletedBuckets(ctx context.Context) ([]Holder, error) {
 	if err != nil || !c.VersionsGoneAt.IsZero() {
 		return nil, err
 	}
+	var tagReleasedAt int64
+	for hash, releasedAt := range result.SealedTagReleaseTimes {
+		if c.Bucket == "" || hash == model.HashBucketName(c.Bucket) {
+			tagReleasedAt = max(tagReleasedAt, releasedAt)
+		}
+	}
 	switch before := c.Before.UnixMilli(); {
 	case result.Settings.VersionedBucketDeletedAt >= before:
 		return []Holder{{Kind: KindBucket, Reason: "a bucket with versioning was deleted after that time, " +
 			"and may have kept a version until then"}}, nil
-	case result.Settings.SealedTagReleasedAt >= before:
+	case tagReleasedAt >= before:
 		return []Holder{{Kind: KindBucket, Reason: "an object whose blobs held a removed tag " +
 			"was deleted or replaced after that time"}}, nil
 	}

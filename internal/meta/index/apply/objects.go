@@ -127,7 +127,7 @@ func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.Co
 	}
 	if replaced != nil {
 		t.releaseVersionBlobs(replaced.Blobs)
-		t.recordSealedTagRelease(replaced.History)
+		t.recordSealedTagRelease(key, replaced.History)
 		if !replaced.IsCurrent {
 			t.deleteHistoryRow(key.ObjectKey, replaced)
 			t.recordRemovedDelete(key, replaced)
@@ -244,7 +244,7 @@ func (t *Transaction) deleteObject(
 // removeVersion removes one version for good. If it was the newest, the next one takes over.
 func (t *Transaction) removeVersion(key keyState, row *rows.Version) {
 	t.releaseVersionBlobs(row.Blobs)
-	t.recordSealedTagRelease(row.History)
+	t.recordSealedTagRelease(key, row.History)
 	if !row.IsCurrent {
 		t.deleteHistoryRow(key.ObjectKey, row)
 		if key.current != nil {

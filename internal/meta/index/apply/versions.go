@@ -2,6 +2,7 @@ package apply
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"photostore/internal/cluster/indexcmd"
@@ -134,9 +135,12 @@ func (t *Transaction) expireAttributes(command *indexcmd.ExpireAttributes) {
 	}
 }
 
-func (t *Transaction) recordSealedTagRelease(history *model.AttributeHistory) {
+func (t *Transaction) recordSealedTagRelease(key keyState, history *model.AttributeHistory) {
 	if history.HasRemovedSealedTag() {
-		t.Settings.SealedTagReleasedAt = max(t.Settings.SealedTagReleasedAt, t.LeaderTime, t.batch.time)
+		times, hash := map[uint8]int64{}, model.HashBucketName(key.bucket.Name)
+		maps.Copy(times, t.SealedTagReleaseTimes)
+		times[hash] = max(times[hash], t.LeaderTime, t.batch.time)
+		t.SealedTagReleaseTimes = times
 	}
 }
 

@@ -73,7 +73,7 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 	case query.DataKeys:
 		result.DataKeys = v.DataKeys.Keys
 	case query.Settings:
-		result.Settings = &v.Settings
+		result.Settings, result.SealedTagReleaseTimes = &v.Settings, v.SealedTagReleaseTimes
 	case query.MapSince != nil:
 		result.Map = v.PlacementMap.DeltaSince(*query.MapSince)
 	case query.Partition != nil:

@@ -19,6 +19,10 @@ type Header struct {
 	Lineage   model.Lineage   `cbor:"4,keyasint,omitempty"`
 	Settings  model.Settings  `cbor:"5,keyasint"`
 	MapHeader ring.Header     `cbor:"6,keyasint"`
+	// SealedTagReleaseTimes has, for each result of model.HashBucketName, when the last version with
+	// model.AttributeHistory.SealedTagRemovedAt was removed, in milliseconds since the Unix epoch. It is stored from
+	// Format4, and is replaced, never modified.
+	SealedTagReleaseTimes map[uint8]int64 `cbor:"192,keyasint,omitempty"`
 	// LastID is the last number that was assigned to a bucket, version, upload or part revision.
 	LastID        uint64 `cbor:"7,keyasint,omitempty"`
 	ConfigVersion uint64 `cbor:"8,keyasint,omitempty"`
