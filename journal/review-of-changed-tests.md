@@ -57,9 +57,9 @@ it read the wrong content in 10 of 10 runs. With the fix it passed 10 of 10.
 Up to 0b9a8de, the new cluster tests and most new tests of sockets and disks ran three times or more at a load average of 75 to 95 on 32 cores, and none failed.
 That omits those that need a proxy, MinIO, rclone or a released binary.
 
-## f5e91d1, and bdb21cc to 849ec8f, read by a fourth reviewer
+## f5e91d1, and bdb21cc to d3d70da, read by a fourth reviewer
 
-No test was removed, and no fault test changed.
+No fault test changed. The unit tests that are new since d4b8ba7 ran 20 times on 2 cores and 8 times with the race detector, under load, and none failed.
 
 | Test | Finding |
 |---|---|
@@ -68,6 +68,9 @@ No test was removed, and no fault test changed.
 | `TestKnownBugFullDiskWithoutAReserveStoresNoWitness` | It now uses an empty store. Its former case of one blob must succeed, in `TestFirstProgressOfASmallStoreOnAFullDiskUsesTheReserve` |
 | `TestRestoredDestinationIsComparedAgain` | Stricter. Its standby case required an overwrite that [lost data](bug-mirror-restored-destination.md). Each case now requires a hold, and the source's content after the acceptance. It also passes without the second that was added to its sleep |
 | `TestWipedDirectoryIsReportedWhileRunning` | As strict. It repeats only the removal of the directory |
+| The index's reference model, `field_numbers.txt` | As strict. They follow new fields. The one field that left the list was never released |
+| `TestChangeOfTagsFollowsALargeWriteInProgress` | Removed with its [fix](bug-needless-refusals-across-elections.md). `TestKnownBugDelayedWriteSucceedsAfterAChangeOfTags` shows the refusal |
+| The three tests of `X-Photostore-Forwarded-At` | Removed with that header. `TestNginxSendsEachWriteOnANewConnection` replaces the stall before the request. A stall within the body [can lose data again](bug-nginx-hides-close.md), which `TestKnownBugNginxDropsAnUploadAbandonedDuringALinkStall` shows |
 
 ## Limits that remain
 
