@@ -292,6 +292,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`check-erased` certified an object whose bucket had just been deleted](bug-erasure-deleted-bucket.md)
 - [A fast clock let `check-erased` select a generation before the deletion](bug-erasure-fast-clock.md)
 - [`check-erased` certified a deleted version that was still readable](bug-erasure-hidden-version.md)
+- [`check-erased` missed deleted tags on the data disks](bug-erasure-misses-sealed-tags.md)
 - [A running node with a failed disk could be retired and forgotten too early](bug-failed-disk-removed-early.md)
 - [A restore made a failed upload current](bug-failed-upload-copied-back.md)
 - [The record of a failed write revived a deleted blob](bug-failed-write-revived-blob.md)
@@ -299,6 +300,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [One fast reading of the leader's clock ended `restore --until` early](bug-fast-leader-ends-restore-early.md)
 - [While a member was down, one fast member dated every upload in the future](bug-fast-member-dates-uploads.md)
 - [A backup from before the first upload lacked the first data key](bug-first-data-key-newer-than-backup.md)
+- [The test of returned space depended on the scheduler](bug-flaky-space-test.md)
 - [A forged request could use another key's queue](bug-forged-request-in-another-queue.md)
 - [The duplicate of a hedged write revived a deleted object of release 0.1.0](bug-format-1-duplicate-revives-object.md)
 - [A second restore made every later salvage of a fragment fail](bug-fragments-after-second-restore.md)
@@ -400,6 +402,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Overwrites fail on hard disks that have room (partly fixed)](bug-overwrites-outrun-compaction.md)
 - [The copy back took its own version for a client's write](bug-own-copy-counts-as-changed.md)
 - [A paced upload got 503 on a healthy cluster](bug-paced-upload-counts-as-delay.md)
+- [Compaction and repair filled disks with padding](bug-padded-copies-fill-disks.md)
 - [UploadPart refused the checksum type that minio-go sends](bug-part-checksum-type-refused.md)
 - [Pipelined writes of one key got 503](bug-pipelined-writes-refused.md)
 - [The preview of a restore ignored the end of a stale backup's log](bug-preview-ignores-log-tail.md)
@@ -414,6 +417,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`member remove` just after another member's crash left no majority](bug-removal-after-crash.md)
 - [`member remove` counted a member with a hung disk](bug-removal-counts-stalled-member.md)
 - [The removal of a healthy group's leader was sometimes refused](bug-removal-of-leader-refused.md)
+- [`member remove` retried until a slow member briefly reported no stall](bug-removal-retries-past-slow-disk.md)
 - [A renamed disk took its name back](bug-renamed-disk-took-its-name-back.md)
 - [A node repaired blobs into a directory that had just been replaced](bug-repair-into-replaced-directory.md)
 - [Repair delays reads on a capped disk (open)](bug-repair-starves-capped-disks.md)
@@ -440,6 +444,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Two retired nodes that were switched off disabled the outcome `incomplete`](bug-retired-nodes-disable-incomplete.md)
 - [An active node was called retired](bug-retired-verdict-for-active-node.md)
 - [A revoked key finished its requests](bug-revoked-key-finishes-requests.md)
+- [`restore --until` dropped an object that was later copied onto itself](bug-rollback-drops-self-copy.md)
 - [The status was `SAFE` while a metadata node was down](bug-safe-with-learner-down.md)
 - [A salvaged upload gets another version ID (open)](bug-salvage-changes-version-ids.md)
 - [A restore dropped user metadata whose names begin with salvage-](bug-salvage-metadata-dropped.md)
@@ -480,10 +485,12 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`undo` missed a removed version below a backdated write](bug-undo-below-backdated-version.md)
 - [An undo published an object that its owner had just made private](bug-undo-concurrent-acl-change.md)
 - [`undo` kept an overwrite with the same MD5 digest](bug-undo-ignores-equal-md5.md)
+- [`undo` did not restore a key whose tags had changed often](bug-undo-keeps-damage-after-retagging.md)
 - [`undo` kept later changes of tags and ACLs](bug-undo-keeps-tags.md)
 - [`undo` silently made an object private, and each rerun added a version](bug-undo-public-acl.md)
 - [`undo` silently chose the version before a removed one](bug-undo-removed-version.md)
 - [`undo` took a delete that was repeated after a restore for a new one](bug-undo-repeated-delete.md)
+- [A repeated `undo` added its versions again after a re-encryption](bug-undo-rerun-after-reencryption.md)
 - [The rerun of an interrupted `undo` printed a time that did not reverse it](bug-undo-reversal-time.md)
 - [Unknown access key IDs fetched a bucket's whole record](bug-unknown-keys-fetch-bucket.md)
 - [SAFE counts damage that nobody has noticed](bug-unnoticed-damage-counts.md)
