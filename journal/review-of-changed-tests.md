@@ -72,6 +72,9 @@ No fault test changed. The unit tests that are new since d4b8ba7 ran 20 times on
 | `TestChangeOfTagsFollowsALargeWriteInProgress` | Removed with its [fix](bug-needless-refusals-across-elections.md). `TestKnownBugDelayedWriteSucceedsAfterAChangeOfTags` shows the refusal |
 | The three tests of `X-Photostore-Forwarded-At` | Removed with that header. `TestNginxSendsEachWriteOnANewConnection` replaces the stall before the request. A stall within the body [can lose data again](bug-nginx-hides-close.md), which `TestKnownBugNginxDropsAnUploadAbandonedDuringALinkStall` shows |
 
+That last test missed its bug in 17 of 60 runs. Its body of 120,000 bytes fitted the 192 KiB of buffers towards the gateway, so nginx never stalled, and the result depended on when the FIN arrived.
+Sending the FIN with the last bytes still missed it in 12 of 120. With 250,000 bytes, 53 KB stay unread in nginx's socket, so the stall is real.
+
 ## Limits that remain
 
 - The simulation's leader neither stores a commit's witness on data nodes nor compares signed dates. Other tests cover both, without its random schedules.
@@ -82,3 +85,4 @@ No fault test changed. The unit tests that are new since d4b8ba7 ran 20 times on
 - CI has HAProxy 2.6, so it does not reach the assertions of `TestKnownBugHAProxyReadsTheRestOfAnUploadWhoseGatewayDied` for HAProxy 3.0.
 - 17a18a2 gave up part of the rollback check for availability, and its tests followed. A witness round waits for a second rack only until `witnessSpreadTimeout`,
   and a restarted group serves with two of three data nodes silent. `TestKnownBugRollbackIsUnnoticedIfBothWitnessesStayDown` shows the loss that this allows.
+- No test covers nginx's `proxy_send_timeout` of 15 s.

@@ -48,8 +48,8 @@ func TestNginxSendsEachWriteOnANewConnection(t *testing.T) {
 	}
 }
 
-// startNginxForListener returns the listener of both gateways. A body of 120,000 bytes fits nginx's
-// receive buffer, and exceeds the buffers between nginx and that listener.
+// startNginxForListener returns the listener of both gateways. A body of 250,000 bytes fits nginx's
+// receive buffer, and exceeds the buffers between nginx and that listener, which hold about 192 KiB.
 func startNginxForListener(t *testing.T) (proxySetup, net.Listener) {
 	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
 		return socket.Control(func(descriptor uintptr) {
@@ -123,7 +123,7 @@ func checkUploadIsDropped(t *testing.T, listener net.Listener) error {
 
 func TestKnownBugNginxDropsAnUploadAbandonedDuringALinkStall(t *testing.T) {
 	setup, listener := startNginxForListener(t)
-	setup.abandonUpload(120_000, func() {})
+	setup.abandonUpload(250_000, func() {})
 	setup.awaitEventLoop()
 	knownbug.ExpectFailure(t, checkUploadIsDropped(t, listener))
 }
