@@ -12,3 +12,6 @@ The maximum does not advance during that period, because the lead that a fast cl
 **Cost.** One more field in the index's header.
 
 **Test.** `TestBackwardClockStepOfASingleMemberDelaysNoRule`.
+
+**Still open.** `init` sets the time for rules from one clock. If that was fast, the maximum stays in the future, and a later forward step up to it expires objects early:
+`TestKnownBugFastClockAtInitLetsAForwardStepExpireObjects`. If it was slow, the time gains only 10% on the uptime: `TestKnownBugSlowClockAtInitDelaysLifecycleRules`.

@@ -11,3 +11,5 @@
 **Cost.** After a single brief stall, the operator must repeat the command.
 
 **Test.** `TestRemovalIsRefusedBetweenTheStallsOfASlowDisk`.
+
+**Still open.** `TestKnownBugRemovalCountsAMemberWhoseSlowDiskIsIdle` shows that a disk without work passes.

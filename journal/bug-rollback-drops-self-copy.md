@@ -11,3 +11,5 @@
 **Cost.** Up to three more lookups for each salvaged key. `restore` still lists such an object as without bytes, because it runs before salvage.
 
 **Test.** `TestRollbackKeepsAnObjectThatWasLaterCopiedOntoItself` in `test/salvage`.
+
+**Still open.** `TestKnownBugRestoreListsARepairableObjectAsWithoutBytes` shows the wrong list.

@@ -9,3 +9,5 @@
 **Fix.** A version that an undo to the same time has added needs only the same digest.
 
 **Test.** `TestUndoIsIdempotentAcrossAReencryption` in `test/deletions`.
+
+**Still open.** An undo to another time adds a version with the same content: `TestKnownBugUndoAddsARedundantVersionAfterAReencryption`.
