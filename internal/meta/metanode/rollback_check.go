@@ -180,7 +180,8 @@ func (c *rollbackCheck) assessFork() *bool {
 }
 
 // listAwaitedNodes returns the names of the unchecked data nodes, if the store need not serve without them.
-// The nodes that placementMap has as down may have returned in a lost entry, so they count until one node is checked.
+// The nodes that placementMap has as down may have returned in a lost entry, so they count too.
+// Those that it has as dead count only until one node is checked.
 func listAwaitedNodes(placementMap *ring.Map, isChecked func(*ring.Node) bool) (names []string) {
 	var addresses []string
 	hasCheckedNode := false
@@ -193,7 +194,9 @@ func listAwaitedNodes(placementMap *ring.Map, isChecked func(*ring.Node) bool) (
 			names, addresses = append(names, node.Name), append(addresses, node.Address)
 		}
 	}
-	domains := newWitnessDomains(placementMap, func(node *ring.Node) bool { return isNodeUp(node) || isChecked(node) })
+	domains := newWitnessDomains(placementMap, func(node *ring.Node) bool {
+		return isNodeUp(node) || !node.Health.IsDead || isChecked(node)
+	})
 	if hasCheckedNode && !domains.exceedsFaultTolerance(addresses) {
 		return nil
 	}

@@ -16,6 +16,7 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/ring/ringtest"
+	"photostore/test/knownbug"
 )
 
 // The first node is frozen, and the second refuses its calls until it has restarted.
@@ -113,4 +114,37 @@ func TestRestartedGroupWaitsOnlyBeyondItsFaultTolerance(t *testing.T) {
 			require.Len(t, names, silentCount, "silent nodes %06b", silentMask)
 		}
 	}
+}
+
+// listAwaitedWithHealth is listAwaitedNodes for a map of four nodes, whose first has health and whose first
+// silentCount are unchecked.
+func listAwaitedWithHealth(t *testing.T, health ring.Health, silentCount int) []string {
+	nodes := ringtest.NewRegistrations(1, 4)
+	placementMap := ringtest.NewMap(t, 16, 3, nodes)
+	placementMap.FindNodeByName(nodes[0].Name).Health = health
+	return listAwaitedNodes(placementMap, func(node *ring.Node) bool {
+		return slices.ContainsFunc(nodes[silentCount:], func(other ring.Registration) bool { return other.Name == node.Name })
+	})
+}
+
+func TestRestartedGroupCountsDownNodesUntilTheyAreDead(t *testing.T) {
+	require.Len(t, listAwaitedWithHealth(t, ring.Health{IsDown: true}, 3), 3)
+	require.Empty(t, listAwaitedWithHealth(t, ring.Health{IsDown: true}, 2))
+	require.Empty(t, listAwaitedWithHealth(t, ring.Health{IsDown: true, IsDead: true}, 3))
+}
+
+// A node that joined in the lost entries is not in the rolled-back map.
+func TestKnownBugRollbackIsUnnoticedIfAWitnessJoinedInLostEntries(t *testing.T) {
+	nodes := ringtest.NewRegistrations(1, 4)
+	witnessAddresses, _ := runWitnessRound(t, ringtest.NewMap(t, 16, 3, nodes),
+		map[string]time.Duration{nodes[0].Address: time.Minute})
+	require.Len(t, witnessAddresses, 3)
+	names := listAwaitedNodes(ringtest.NewMap(t, 16, 3, nodes[:3]), func(node *ring.Node) bool {
+		return !slices.Contains(witnessAddresses, node.Address)
+	})
+	var violation error
+	if len(names) == 0 {
+		violation = fmt.Errorf("the rolled-back group serves while all witnesses %v are silent", witnessAddresses)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
