@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -42,4 +43,31 @@ func TestNearlyFullMetadataDiskRefusesPutsAndTakesDeletes(t *testing.T) {
 
 	restartWithReserve("1MiB", false)
 	bucket.RequireObject("new", bucket.PutRandomObject("new", 1000))
+}
+
+func TestUploadsRefusedByAFullIndexStayOutOfTheLog(t *testing.T) {
+	t.Parallel()
+	const uploadCount = 200
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	bucket := cluster.CreateBucket("photos")
+	cluster.SetArguments("meta-1", "--reserve", "1EiB")
+	cluster.Terminate("meta-1")
+	cluster.Start("meta-1")
+	cluster.WaitForReadiness("meta-1")
+	cluster.WaitForStatus(func(status *statusapi.Status) error {
+		if !status.Settings.IndexFull {
+			return errors.New("index_full is not set")
+		}
+		return nil
+	})
+
+	client := cluster.ConnectMetadata()
+	before, err := client.RefreshState(t.Context())
+	require.NoError(t, err)
+	for range uploadCount {
+		require.ErrorContains(t, bucket.PutObject(t.Context(), "photo", nil), "a metadata disk is nearly full")
+	}
+	after, err := client.RefreshState(t.Context())
+	require.NoError(t, err)
+	require.Less(t, int(after.Index-before.Index), uploadCount, "new log entries, including the leader's maintenance")
 }

@@ -26,6 +26,8 @@ type State struct {
 	IsClosed bool `cbor:"55,keyasint,omitempty"`
 	// LostVersionCount is model.Settings.LostVersionCount.
 	LostVersionCount int64 `cbor:"91,keyasint,omitempty"`
+	// IsIndexFull is model.Settings.IndexFull.
+	IsIndexFull bool `cbor:"170,keyasint,omitempty"`
 
 	// Leader and Members are addresses. They are routing hints and not part of the view.
 	Leader  string   `cbor:"8,keyasint,omitempty"`

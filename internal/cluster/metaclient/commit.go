@@ -3,6 +3,7 @@ package metaclient
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
@@ -42,9 +43,17 @@ func (c *Client) CommitAllFor(
 ) ([]indexcmd.CommandResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if c.GetState().Cluster == 0 {
+	// A command that the state machine refuses still takes space in the log. The leader cannot refuse it earlier,
+	// because its batch may be the retry of a committed one.
+	isUpload := !slices.ContainsFunc(commands, func(command indexcmd.Command) bool {
+		return !command.NeedsIndexSpace()
+	})
+	if state := c.GetState(); state.Cluster == 0 || (isUpload && state.IsIndexFull) {
 		if _, err := c.RefreshState(ctx); err != nil {
 			return nil, err
+		}
+		if isUpload && c.GetState().IsIndexFull {
+			return slices.Repeat([]indexcmd.CommandResult{{Error: indexcmd.ErrIndexFull}}, len(commands)), nil
 		}
 	}
 	c.attachAccessKey(requester, commands)

@@ -123,7 +123,9 @@ func listAwaitedWithHealth(t *testing.T, health ring.Health, silentCount int) []
 	placementMap := ringtest.NewMap(t, 16, 3, nodes)
 	placementMap.FindNodeByName(nodes[0].Name).Health = health
 	return listAwaitedNodes(placementMap, func(node *ring.Node) bool {
-		return slices.ContainsFunc(nodes[silentCount:], func(other ring.Registration) bool { return other.Name == node.Name })
+		return slices.ContainsFunc(nodes[silentCount:], func(other ring.Registration) bool {
+			return other.Name == node.Name
+		})
 	})
 }
 

@@ -15,7 +15,7 @@ import (
 
 func (t *Transaction) checkIndexSpace() error {
 	if t.Settings.IndexFull {
-		return model.Errorf(model.CodeDiskFull, "a metadata disk is nearly full: the index takes only deletes")
+		return indexcmd.ErrIndexFull
 	}
 	return nil
 }

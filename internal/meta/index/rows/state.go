@@ -131,6 +131,7 @@ func (s *State) BuildWireState() indexquery.State {
 		Format:           s.Format,
 		SealingKey:       s.DataKeys.GetSealingKey(),
 		IsClosed:         s.Settings.IsClosed,
+		IsIndexFull:      s.Settings.IndexFull,
 		LostVersionCount: s.Settings.LostVersionCount,
 		DataKeyCount:     len(s.DataKeys.Keys),
 	}
