@@ -414,6 +414,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A refused `init` was missing from the admin log](bug-refused-init-not-logged.md)
 - [A refused upload without `Expect: 100-continue` is reset (open)](bug-refused-upload-is-reset.md)
 - [A restore makes an upload current that release 0.2.0 refused](bug-refused-upload-of-an-old-release.md)
+- [Refused uploads used up the ballast's space](bug-refused-uploads-exhaust-the-ballast.md)
 - [`member remove` just after another member's crash left no majority](bug-removal-after-crash.md)
 - [`member remove` counted a member with a hung disk](bug-removal-counts-stalled-member.md)
 - [The removal of a healthy group's leader was sometimes refused](bug-removal-of-leader-refused.md)
@@ -444,6 +445,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Two retired nodes that were switched off disabled the outcome `incomplete`](bug-retired-nodes-disable-incomplete.md)
 - [An active node was called retired](bug-retired-verdict-for-active-node.md)
 - [A revoked key finished its requests](bug-revoked-key-finishes-requests.md)
+- [The rollback check ignored a witness that had been down](bug-rollback-check-ignores-returned-witness.md)
 - [`restore --until` dropped an object that was later copied onto itself](bug-rollback-drops-self-copy.md)
 - [The status was `SAFE` while a metadata node was down](bug-safe-with-learner-down.md)
 - [A salvaged upload gets another version ID (open)](bug-salvage-changes-version-ids.md)
@@ -453,6 +455,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A test failed with "use of closed network connection" after status 200](bug-sdk-closes-connection.md)
 - [After two re-encryptions and two restores, an overwritten upload became current](bug-second-reencryption-reorders-uploads.md)
 - [A restore to a later time dropped versions that the first restore had copied](bug-second-restore-drops-versions.md)
+- [A second restore duplicated re-encrypted uploads](bug-second-restore-duplicates-reencryption.md)
 - [A member downloaded the whole index again after installing it](bug-second-snapshot-download.md)
 - [A refused second start made the running member discard its index](bug-second-start-removes-checkpoints.md)
 - [A copy onto itself differed from the manual](bug-self-copy-answers.md)

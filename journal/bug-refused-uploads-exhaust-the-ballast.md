@@ -12,4 +12,4 @@
 
 **Cost.** One read of the state for each refused upload. Other commands, and the uploads of a gateway of an older release, still reach the log.
 
-**Test.** `TestUploadsRefusedByAFullIndexStayOutOfTheLog`.
+**Test.** `TestUploadsRefusedByAFullIndexStayOutOfTheLog`. `TestKnownBugChangesOfTagsFillTheLogOfAFullIndex` shows what remains.

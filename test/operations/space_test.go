@@ -6,10 +6,13 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
+	"photostore/test/knownbug"
 )
 
 func TestNearlyFullMetadataDiskRefusesPutsAndTakesDeletes(t *testing.T) {
@@ -45,11 +48,14 @@ func TestNearlyFullMetadataDiskRefusesPutsAndTakesDeletes(t *testing.T) {
 	bucket.RequireObject("new", bucket.PutRandomObject("new", 1000))
 }
 
-func TestUploadsRefusedByAFullIndexStayOutOfTheLog(t *testing.T) {
-	t.Parallel()
-	const uploadCount = 200
+const fullIndexRequestCount = 200
+
+// countEntriesOfFullIndex returns the log's growth during fullIndexRequestCount calls of sendRequest, including the
+// leader's maintenance.
+func countEntriesOfFullIndex(t *testing.T, sendRequest func(*harness.Bucket)) int {
 	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
 	bucket := cluster.CreateBucket("photos")
+	bucket.PutRandomObject("existing", 1000)
 	cluster.SetArguments("meta-1", "--reserve", "1EiB")
 	cluster.Terminate("meta-1")
 	cluster.Start("meta-1")
@@ -64,10 +70,36 @@ func TestUploadsRefusedByAFullIndexStayOutOfTheLog(t *testing.T) {
 	client := cluster.ConnectMetadata()
 	before, err := client.RefreshState(t.Context())
 	require.NoError(t, err)
-	for range uploadCount {
-		require.ErrorContains(t, bucket.PutObject(t.Context(), "photo", nil), "a metadata disk is nearly full")
+	for range fullIndexRequestCount {
+		sendRequest(bucket)
 	}
 	after, err := client.RefreshState(t.Context())
 	require.NoError(t, err)
-	require.Less(t, int(after.Index-before.Index), uploadCount, "new log entries, including the leader's maintenance")
+	return int(after.Index - before.Index)
+}
+
+func TestUploadsRefusedByAFullIndexStayOutOfTheLog(t *testing.T) {
+	t.Parallel()
+	entryCount := countEntriesOfFullIndex(t, func(bucket *harness.Bucket) {
+		require.ErrorContains(t, bucket.PutObject(t.Context(), "photo", nil), "a metadata disk is nearly full")
+	})
+	require.Less(t, entryCount, fullIndexRequestCount)
+}
+
+func TestKnownBugChangesOfTagsFillTheLogOfAFullIndex(t *testing.T) {
+	t.Parallel()
+	entryCount := countEntriesOfFullIndex(t, func(bucket *harness.Bucket) {
+		_, err := bucket.Client.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{
+			Bucket: &bucket.Name, Key: new("existing"),
+			Tagging: &types.Tagging{TagSet: []types.Tag{{Key: new("album"), Value: new("summer")}}},
+		})
+		if err != nil {
+			require.ErrorContains(t, err, "a metadata disk is nearly full")
+		}
+	})
+	var violation error
+	if entryCount >= fullIndexRequestCount {
+		violation = fmt.Errorf("%d changes of tags added %d log entries", fullIndexRequestCount, entryCount)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
