@@ -8,6 +8,9 @@
 **Cause.** Collection had removed the client's upload, but not yet its re-encryption. A re-encryption names the salt of that upload, and the first
 salvage's copy has another salt, so both returned.
 
-**Status.** Open. The salvaged copy could record the re-encryptions for which it stands.
+**Fix.** A salvaged copy records the version and the replaced salt of each re-encryption for which it stands, and a later salvage treats those as its duplicates.
+The salt alone would not do, because versions that share blobs have the same one.
 
-**Test.** `TestKnownBugSecondRestoreDuplicatesAReencryptedUpload` in internal/ops/salvage.
+**Cost.** One metadata entry on such a copy. It does not cover a re-encryption whose disks were all absent when the copy was made.
+
+**Test.** `TestSecondRestoreReturnsAReencryptedUploadOnce` in internal/ops/salvage.

@@ -175,6 +175,9 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 	if len(u.insufficientCopies) > 0 {
 		addHeader(incompleteHeader, strings.Join(u.insufficientCopies, " "))
 	}
+	if len(u.reencryptions) > 0 {
+		addHeader(reencryptionsHeader, u.formatReencryptionIDs())
+	}
 	if u.isSuperseded {
 		addHeader(supersededHeader, "true")
 	}

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
 )
 
 // removeReencryptedDuplicates leaves one of the uploads that hold the content of one version: the client's
@@ -28,6 +31,12 @@ func removeReencryptedDuplicates(uploads []*upload, uploadsByID map[string][]*up
 	for _, version := range slices.Sorted(maps.Keys(reencryptions)) {
 		group := reencryptions[version]
 		kept := slices.MaxFunc(group, func(a, b *upload) int { return cmp.Compare(a.last.WrittenAt, b.last.WrittenAt) })
+		// Collection can remove the client's upload before its re-encryptions, which leaves only the salvaged copy.
+		for _, found := range uploads {
+			if slices.ContainsFunc(group, found.recordsReencryption) {
+				kept = found
+			}
+		}
 		isReplaced := func(found *upload) bool {
 			return !isMatched[found] && slices.ContainsFunc(group, found.isReencryptedAs)
 		}
@@ -52,6 +61,29 @@ func removeReencryptedDuplicates(uploads []*upload, uploadsByID map[string][]*up
 func (u *upload) isReencryptedAs(other *upload) bool {
 	return u.last != nil && u.last.ResealedVersion == 0 &&
 		bytes.Equal(u.pieces[0].seal.Salt[:], other.last.ReplacedSalt)
+}
+
+// reencryptionsHeader lists the formatReencryptionID of each re-encryption for which a salvaged copy stands.
+const reencryptionsHeader = metadataPrefix + "reencryptions"
+
+// formatReencryptionID includes the version, because versions that share blobs have the same ReplacedSalt.
+func formatReencryptionID(descriptor *seal.Descriptor) string {
+	return fmt.Sprintf("%d-%x", uint64(descriptor.ResealedVersion), descriptor.ReplacedSalt)
+}
+
+// formatReencryptionIDs returns the value of reencryptionsHeader.
+func (u *upload) formatReencryptionIDs() string {
+	var ids []string
+	for _, descriptor := range u.reencryptions {
+		ids = append(ids, formatReencryptionID(descriptor))
+	}
+	return strings.Join(slices.Compact(ids), " ")
+}
+
+// recordsReencryption reports whether u is a salvaged copy whose reencryptionsHeader names other.
+func (u *upload) recordsReencryption(other *upload) bool {
+	return u.last != nil && u.last.IsSalvageCopy && u.last.ResealedVersion == 0 && slices.Contains(
+		strings.Fields(findHeader(u.last.Summary, reencryptionsHeader)), formatReencryptionID(other.last))
 }
 
 // inferReplacedSalts completes the re-encryptions of release 0.3.0, which recorded no ReplacedSalt. uploads are oldest

@@ -1,14 +1,12 @@
 package salvage
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/seal"
-	"photostore/test/knownbug"
 )
 
 // addSalvagedCopies adds the records that a salvage of d writes.
@@ -25,19 +23,20 @@ func (d *disk) addSalvagedCopies(t *testing.T) {
 }
 
 // The collection after the first restore has removed the client's upload, but not its re-encryption.
-func TestKnownBugSecondRestoreDuplicatesAReencryptedUpload(t *testing.T) {
-	var d disk
-	originalSeal := d.addRecord(10, &seal.Descriptor{Transfer: 1, Summary: &model.Object{}})
-	d.addRecord(10, &seal.Descriptor{
-		Transfer: 2, Summary: &model.Object{}, ResealedVersion: 7, ReplacedSalt: originalSeal.Salt[:],
-	})
-	d.addSalvagedCopies(t)
-	d.records = d.records[1:]
-	objects, _ := d.assemble(t)
-	require.Contains(t, objects, []int{2})
-	var violation error
-	if len(objects) > 1 {
-		violation = errors.New("the re-encryption and the salvaged copy of one upload both return")
+// Versions that shared the blobs of the upload return once each.
+func TestSecondRestoreReturnsAReencryptedUploadOnce(t *testing.T) {
+	for versionCount, expected := range map[model.VersionID][][]int{1: {{2}}, 2: {{3}, {4}}} {
+		var d disk
+		originalSeal := d.addRecord(10, &seal.Descriptor{Transfer: 1, Summary: &model.Object{}})
+		for index := range versionCount {
+			d.addRecord(10, &seal.Descriptor{
+				Transfer: 2 + uint64(index), Summary: &model.Object{},
+				ResealedVersion: 7 + index, ReplacedSalt: originalSeal.Salt[:],
+			})
+		}
+		d.addSalvagedCopies(t)
+		d.records = d.records[1:]
+		objects, _ := d.assemble(t)
+		require.Equal(t, expected, objects)
 	}
-	knownbug.ExpectFailure(t, violation)
 }
