@@ -158,15 +158,14 @@ func (d *destination) compareBody(
 	return isDifferent, err
 }
 
-// mayIgnorePublicACLs is true if bucket has IgnorePublicAcls, or if the access key may not read that setting.
+// mayIgnorePublicACLs is true if bucket has IgnorePublicAcls, and the access key may read that setting.
 func (d *destination) mayIgnorePublicACLs(ctx context.Context, bucket string) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	output, err := d.client.GetPublicAccessBlock(ctx, &s3.GetPublicAccessBlockInput{Bucket: &bucket})
 	switch status := getStatus(err); {
-	case status == http.StatusForbidden:
-		return true, nil
-	case status == http.StatusBadRequest, status == http.StatusNotFound, status == http.StatusNotImplemented:
+	case status == http.StatusBadRequest, status == http.StatusForbidden, status == http.StatusNotFound,
+		status == http.StatusNotImplemented:
 		return false, nil
 	case err != nil:
 		return false, fmt.Errorf("read the public access block: %w", err)

@@ -60,7 +60,7 @@ func newDestination(config DestinationConfig, concurrency int) *destination {
 	signer := requestSigner{v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })}
 	client := s3.New(s3.Options{
 		BaseEndpoint: &config.Endpoint, UsePathStyle: true, Region: config.Region, Retryer: aws.NopRetryer{},
-		Credentials: provider, HTTPClient: httpClient, HTTPSignerV4: signer,
+		Credentials: provider, HTTPClient: guardedClient{httpClient}, HTTPSignerV4: signer,
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ContinueHeaderThresholdBytes: -1,
 	})
 	return &destination{DestinationConfig: config, client: client, httpClient: httpClient, signer: signer}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -115,6 +116,14 @@ func (m *mirror) endAcceptedHold() error {
 		return m.appendHeldKeys(nil) // AcceptSource needs the file, which the operator may have moved.
 	}
 	m.Logger.Info("the operator has accepted the source, so the mirror applies the held changes")
-	return errors.Join(m.queue.updateState(func(s *state, _ *update) { s.HoldReason = "" }),
-		os.RemoveAll(filepath.Join(m.Directory, HeldKeysFile)))
+	err := m.queue.updateState(func(s *state, u *update) {
+		s.HoldReason, s.TargetRestoredAt = "", 0
+		// The comparisons during the hold have skipped resetACL.
+		for name := range m.Buckets {
+			if _, isKnown := s.Buckets[name]; isKnown {
+				s.restartScan(u, name, time.Now().UnixMilli())
+			}
+		}
+	})
+	return errors.Join(err, os.RemoveAll(filepath.Join(m.Directory, HeldKeysFile)))
 }

@@ -29,6 +29,8 @@ type state struct {
 	LostVersionCount int64 `cbor:"10,keyasint,omitempty"`
 	// ScanOverwrittenAfter is task.OverwrittenAfter for a running scan.
 	ScanOverwrittenAfter int64 `cbor:"11,keyasint,omitempty"`
+	// TargetRestoredAt is the time at which the current hold last detected a restore of the destination, or zero.
+	TargetRestoredAt int64 `cbor:"12,keyasint,omitempty"`
 }
 
 type bucketState struct {

@@ -72,7 +72,7 @@ type keySync struct {
 	reliesOnETag bool
 	// changesACL is task.ChangesACL of any task.
 	changesACL bool
-	// mayKeepHiddenACL means that the last attempt has ignored a refusal in resetACL.
+	// mayKeepHiddenACL means that the last attempt has skipped resetACL, or ignored a refusal in it.
 	mayKeepHiddenACL bool
 }
 
@@ -209,6 +209,7 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 			return 0, err
 		}
 	}
+	ctx = s.guardWrites(ctx, resolution.Bucket, stored)
 	if s.delayedAt, err = s.queue.readDeletion(s.name); err != nil {
 		return 0, err
 	}
@@ -227,7 +228,7 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 			}
 		}
 		object.Attributes.IsPublic = object.Attributes.IsPublic && !ignoresACLs
-		return s.syncObject(ctx, &object, isHolding)
+		return s.syncObject(ctx, &object, isHolding, stored.TargetRestoredAt)
 	case isHolding:
 		// The operator must see the deletion in HeldKeysFile. Its delay starts when the hold ends.
 	case s.DeleteDelay > 0:
@@ -240,7 +241,9 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 
 func (s *keySync) getTarget() location { return location{s.Buckets[s.name.Bucket], s.name.Key} }
 
-func (s *keySync) syncObject(ctx context.Context, object *model.Object, isHolding bool) (outcome, error) {
+func (s *keySync) syncObject(
+	ctx context.Context, object *model.Object, isHolding bool, targetRestoredAt int64,
+) (outcome, error) {
 	if err := s.destination.checkKey(ctx, s.getTarget()); err != nil {
 		return 0, err
 	}
@@ -270,10 +273,14 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, isHoldin
 	var isACLUnknown bool
 	if copied.mayHidePublicACL && !found.inContent {
 		var err error
-		if isHolding {
-			isACLUnknown, err = s.destination.mayIgnorePublicACLs(ctx, s.Buckets[s.name.Bucket])
-		} else {
+		switch {
+		case !isHolding:
 			found.inContent, err = s.resetACL(ctx, object)
+		case s.changesACL:
+			isACLUnknown = true
+		default:
+			s.mayKeepHiddenACL = true // The scan that endAcceptedHold starts resets the ACL.
+			isACLUnknown, err = s.destination.mayIgnorePublicACLs(ctx, s.Buckets[s.name.Bucket])
 		}
 		if err != nil {
 			return 0, err
@@ -286,6 +293,9 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, isHoldin
 		// The bodies are equal, so even during a hold the upload only postpones the expiry.
 	case found == difference{}:
 		return outcomeEqual, nil
+	case found.isMissing && max(object.ModifiedAt, object.PromotedAt) < targetRestoredAt:
+		// A client of the destination may have deleted the copy after a fail-over.
+		return s.holdChange("add")
 	case isHolding && !found.isMissing:
 		return s.holdChange("replace")
 	case !found.isMissing && !found.inContent:

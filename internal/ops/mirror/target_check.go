@@ -91,6 +91,10 @@ func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous
 	if err = errors.Join(err, reportErr); err != nil {
 		return false, err
 	}
+	if stored, _ := m.queue.getState(); stored.TargetRestoredAt != 0 {
+		*previous = sample{} // This hold leaves objects missing, and its end starts a scan.
+		return false, nil
+	}
 	if len(previous.objects) > 0 && report.CurrentAt <= previous.readAt {
 		return false, nil
 	}

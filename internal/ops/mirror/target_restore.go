@@ -12,10 +12,14 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// lineageLifetime is how long a check of the destination's lineage permits writes.
-const lineageLifetime = time.Second
+const (
+	// lineageLifetime is how long a check of the destination's lineage permits writes.
+	lineageLifetime = time.Second
+	// lineageHedgeInterval separates the concurrent requests of one check.
+	lineageHedgeInterval = 500 * time.Millisecond
+)
 
-// requireRecentLineage precedes each attempt, so that no queued change reaches a restored destination before its hold.
+// requireRecentLineage precedes each attempt and write, so that none reaches a restored destination before its hold.
 func (m *mirror) requireRecentLineage(ctx context.Context, source *model.Bucket) error {
 	if stored, _ := m.queue.getState(); source == nil || stored.Buckets[source.Name].TargetLineage == "" {
 		return nil
@@ -30,7 +34,7 @@ func (m *mirror) requireRecentLineage(ctx context.Context, source *model.Bucket)
 // checkLineage begins a hold and restarts the scan of source if its destination is a photostore that was restored.
 func (m *mirror) checkLineage(ctx context.Context, source *model.Bucket) error {
 	_, err, _ := m.lineageChecks.Do(source.Name, func() (any, error) {
-		lineage, err := m.destination.readLineage(ctx, m.Buckets[source.Name])
+		lineage, err := m.destination.readLineageHedged(ctx, m.Buckets[source.Name])
 		if isRefusal(err) {
 			return nil, nil // repairTarget handles a missing bucket, and reports a refused access key.
 		} else if lineage == "" {
@@ -61,15 +65,39 @@ func (m *mirror) recordLineage(source *model.Bucket, lineage string, isRestored 
 			m.Logger.Warn("the destination was restored, so the mirror compares every key again",
 				"bucket", m.Buckets[source.Name])
 			s.restartScan(u, source.Name, source.CreatedAt)
-			s.ErasedUntil = 0
+			s.ErasedUntil, s.TargetRestoredAt = 0, time.Now().UnixMilli()
 		}
 	})
 }
 
-// readLineage returns an empty string if the store sends no model.LineageHeader.
-func (d *destination) readLineage(ctx context.Context, bucket string) (string, error) {
+// readLineageHedged returns the first result of readLineage, which it calls every lineageHedgeInterval. All workers
+// wait for it, so it must not depend on one connection.
+func (d *destination) readLineageHedged(ctx context.Context, bucket string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	type lineageResult struct {
+		lineage string
+		err     error
+	}
+	results := make(chan lineageResult, 1)
+	for {
+		go func() {
+			lineage, err := d.readLineage(ctx, bucket)
+			select {
+			case results <- lineageResult{lineage, err}:
+			default:
+			}
+		}()
+		select {
+		case result := <-results:
+			return result.lineage, result.err
+		case <-time.After(lineageHedgeInterval):
+		}
+	}
+}
+
+// readLineage returns an empty string if the store sends no model.LineageHeader.
+func (d *destination) readLineage(ctx context.Context, bucket string) (string, error) {
 	output, err := d.client.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &bucket})
 	if err != nil {
 		return "", fmt.Errorf("read the lineage: %w", err)

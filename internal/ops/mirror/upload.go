@@ -167,7 +167,7 @@ func (d *destination) sendPut(
 	if err := d.signer.SignHTTP(ctx, credentials, request, unsignedPayload, "s3", d.Region, time.Now()); err != nil {
 		return err
 	}
-	response, err := d.httpClient.Do(request)
+	response, err := guardedClient{d.httpClient}.Do(request)
 	if err != nil {
 		return err
 	}
