@@ -364,6 +364,10 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [An expiry at the destination started a full comparison](bug-mirror-expiry-starts-scan.md)
 - [`mirror accept` deleted an object that was listed only as `replace`](bug-mirror-held-delete.md)
 - [A private photo stayed public at the destination](bug-mirror-hidden-acl.md)
+- [A hold of the mirror dropped a change to a private ACL](bug-mirror-hold-drops-acl-change.md)
+- [A hold of the mirror listed every private object](bug-mirror-hold-lists-private-objects.md)
+- [The mirror uploaded objects that were deleted at a restored destination](bug-mirror-hold-revives-deletes.md)
+- [One hung HeadBucket stopped the mirror for 20 s](bug-mirror-hung-lineage-check.md)
 - [The mirror changed another key's object at MinIO](bug-mirror-key-alias.md)
 - [The mirror's report wrote deleted keys into the index](bug-mirror-key-in-report.md)
 - [The mirror's lag exceeds 5 s at a slow destination (open)](bug-mirror-lag-at-a-slow-destination.md)
@@ -382,6 +386,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [One recheck or failed key turned off the check for an emptied destination](bug-mirror-suspended-target-check.md)
 - [The mirror could not sign metadata with Unicode spaces](bug-mirror-unicode-spaces.md)
 - [A failed key was missing from the held changes](bug-mirror-unlisted-failed-key.md)
+- [Waiting uploads of the mirror overwrote a restored destination](bug-mirror-waiting-upload-precedes-hold.md)
 - [A member without Pebble's format marker failed at every start](bug-missing-format-marker-blocks-start.md)
 - [The monitoring port kept incomplete requests for ever](bug-monitoring-port-without-timeout.md)
 - [CreateMultipartUpload ignored its condition](bug-multipart-creation-condition.md)

@@ -17,3 +17,12 @@ One further run reported 24 late writes, because the harness counted the wait in
 
 **Not covered.** Power loss, packet loss, cuts between a proxy and a gateway, and availability. The test found three outages on slow disks separately:
 [slow witnesses](bug-slow-witness-discarded.md), [a slow voter](bug-slow-voter-prevents-election.md) and [a hung snapshot source](bug-hung-snapshot-source.md).
+
+## A second checker
+
+The second independent test of the core wrote its own checker. It uses an MTU of 1,500, TLS and both shipped proxies, and adds version listings, repeated multipart
+completions, membership changes, clock jumps, and hung and full disks. In 13 runs of 82d473d and 5dbd528, 1.29 million requests showed no violation, and one key was inconclusive.
+Four runs failed other checks: two through faults of the harness, and two through bugs that have since been fixed, a [refused removal](bug-removal-of-leader-refused.md)
+and a member that did not start without Pebble's format marker.
+
+After the last fix of the servers (0e2e153), a run with 210,449 requests and 63 faults showed no violation. The checker found 195 of the 200 errors that it planted in that record.
