@@ -53,3 +53,9 @@ The transport refuses a write for lack of memory before those metrics see it; on
 | The data node's memory test | Counted only reads | It counts the writes too, because the metrics include the transport's refusals |
 | The two tests that polled with a PUT | | They wait for the certificate or the space, and send one PUT |
 | The simulation's replay | Ignores the counters of the key filter | Unchanged. Pebble draws the heights of its skip list from a source that a test cannot seed. The traces of two runs must still be equal |
+
+## A wait for the key filter depended on the load
+
+`TestRestartLoadsAKeyFilterWithEveryKey` failed once under the race detector, after CI had begun to run those tests beside its other stages: a rebuild of the filter
+outlasted the test's wait of one minute. A rebuild pauses for four times the duration of each step, so it multiplies every slowdown, and no promise bounds its time.
+That run left no stack trace, so this cause is inferred from the code. The wait now ends only with the test's timeout, which prints the stacks. The assertions are unchanged.
