@@ -11,5 +11,6 @@ That is below the documented threshold of 30%, so the store was right to keep it
 **Fix.** The test sets `ManualCommit`, so each run has the same batches. Its limits, blobs and seed are unchanged.
 
 **Cost.** None in the product. This test covers one layout for each blob size.
+`TestDeletedSpaceReturnsWithAnyBatchBoundaries` leaves the batches to the scheduler, with the limit of 1.5 times the data that release 0.3.0 had.
 
 **Test.** The same case passed 1,800 of 1,800 runs under load.

@@ -57,5 +57,7 @@ The transport refuses a write for lack of memory before those metrics see it; on
 ## A wait for the key filter depended on the load
 
 `TestRestartLoadsAKeyFilterWithEveryKey` failed once under the race detector, after CI had begun to run those tests beside its other stages: a rebuild of the filter
-outlasted the test's wait of one minute. A rebuild pauses for four times the duration of each step, so it multiplies every slowdown, and no promise bounds its time.
-That run left no stack trace, so this cause is inferred from the code. The wait now ends only with the test's timeout, which prints the stacks. The assertions are unchanged.
+outlasted the test's wait of one minute. A rebuild pauses for four times the duration of each step, so it multiplied every stall.
+That run left no stack trace. With three such tests on one core, steps took up to 2.7 s instead of 0.1 s, and four such steps with their pauses take 54 s.
+
+The first change removed the limit of one minute, which a review found weaker than the test before it. The limit is back, and a pause now lasts at most 2 s.

@@ -52,6 +52,19 @@ func TestDeletedSpaceReturnsToTheFileSystem(t *testing.T) {
 	}
 }
 
+// The commit goroutine forms the batches, so segments end anywhere. garbagePercent bounds every such layout.
+func TestDeletedSpaceReturnsWithAnyBatchBoundaries(t *testing.T) {
+	t.Parallel()
+	runOnEachFileSystem(t, func(t *testing.T, options Options) {
+		options.minSegmentBytes = 4 << 20
+		store := openStore(t, options)
+		blobs := deleteAllButEvery(t, store, putBlobs(t, store, newBlobGenerator(1), 32, 512<<10), 4)
+		runUntilDone(t, store.reclaimStep)
+		require.Less(t, measureDirectory(t, options), store.GetUsage().Bytes*3/2)
+		requireStored(t, store, blobs...)
+	})
+}
+
 func TestCompactionKeepsCorruptCopyUntilItIsDeleted(t *testing.T) {
 	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, options Options) {

@@ -34,7 +34,9 @@ const (
 	keysPerScanStep  = 1 << 14
 	// rebuildPauseFactor is the pause after each step, as a multiple of its duration, while a full filter serves.
 	rebuildPauseFactor = 4
-	scanRetryDelay     = time.Second
+	// maxRebuildPause keeps a stall of the process during a step from being multiplied by that factor.
+	maxRebuildPause = 2 * time.Second
+	scanRetryDelay  = time.Second
 )
 
 // keyFilter is a Bloom filter that keeps the bits of a key in one word. It is safe for concurrent use.
@@ -204,7 +206,7 @@ func (x *Index) scanKeys(filter *keyFilter, isPaced bool) {
 		case !hasAdvanced:
 			time.Sleep(scanRetryDelay)
 		case isPaced:
-			time.Sleep(rebuildPauseFactor * time.Since(start))
+			time.Sleep(min(rebuildPauseFactor*time.Since(start), maxRebuildPause))
 		}
 	}
 }

@@ -20,11 +20,11 @@ import (
 	"photostore/internal/meta/index/rows"
 )
 
-// waitForKeyFilter publishes views until one has the newest filter. A rebuild pauses in proportion to its
-// duration, which depends on the machine's load, so only the timeout of go test bounds this wait.
+// waitForKeyFilter publishes views until one has the newest filter.
 func (f *fixture) waitForKeyFilter() *keyFilter {
 	isBuilding := func() bool { return f.keyFilters.allocating != nil || f.keyFilters.pending != nil }
-	for ; isBuilding(); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); isBuilding(); time.Sleep(time.Millisecond) {
+		require.True(f, time.Now().Before(deadline), "the scan of the keys did not end")
 		f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{}})
 	}
 	return f.keyFilters.current
