@@ -12,4 +12,4 @@ Before the first flush the check passed, and the real open then failed with an e
 **Tests.** `TestMissingFormatMarkerBeforeTheFirstFlushIsCorruption` and `TestMemberWithoutFormatMarkerHealsBeforeItsFirstFlush`.
 
 **A lead that did not repeat.** A damaged `.flash-directories` was suspected of blocking `check-erased` for good. Empty, truncated, zeroed and mistyped content
-each failed once and was rewritten. Only the error changed: it now names the file and the remedy (`TestDamagedFlashListIsReportedOnceAndRewritten`).
+each failed once and was rewritten. That hid [the opposite bug](bug-damaged-flash-list-is-forgotten.md).

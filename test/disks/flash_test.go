@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -137,4 +138,33 @@ func TestFormerFlashAndTheFlashOfAFailedDiskAreErased(t *testing.T) {
 	require.NoError(t, os.RemoveAll(cluster.Dev.GetNodeDirectory("data-2")))
 	cluster.Resume("data-2")
 	harness.WaitUntil(t, func() error { return checkFlashErased(cluster, "data-[12]") })
+}
+
+func TestErasureCheckFailsAfterTheListOfFlashDirectoriesWasDamaged(t *testing.T) {
+	cluster, bucket, objects := startWarmFlashCluster(t)
+	cluster.Terminate("data-1")
+	listPath := filepath.Join(cluster.Dev.GetNodeDirectory("data-1"), ".flash-directories")
+	require.NoError(t, os.Truncate(listPath, 5))
+	cluster.SetArguments("data-1", "--flash-dir", cluster.Dev.GetFlashDirectory("other"))
+	cluster.Start("data-1")
+	cluster.WaitUntilSettled()
+	deleteObjects(t, bucket, objects)
+	before := time.Now()
+	waitForCopyCount(t, cluster, 0, "data-1")
+	waitUntilCleared := func(holder string) {
+		harness.WaitUntil(t, func() error {
+			holders := cluster.ListErasureHolders(before)
+			if slices.Contains(holders, "grace_period:") || slices.Contains(holders, holder) {
+				return fmt.Errorf("the holders are %q", holders)
+			}
+			return nil
+		})
+	}
+	waitUntilCleared("data_node:data-2")
+	require.Error(t, checkFlashErased(cluster, "data-1"))
+	require.Contains(t, cluster.ListErasureHolders(before), "data_node:data-1")
+
+	require.NoError(t, os.RemoveAll(cluster.Dev.GetFlashDirectory("data-1")))
+	require.NoError(t, os.Remove(listPath+".damaged"))
+	waitUntilCleared("data_node:data-1")
 }

@@ -41,6 +41,12 @@ func (n *node) startFlash(config *Config) (stop func()) {
 	if config.Flash.Directory == "" {
 		return func() {}
 	}
+	if _, err := n.formerFlash.recordCurrentDirectory(); err != nil {
+		n.formerFlash.recordingErr = fmt.Errorf("cannot record --flash-dir in the data directory; "+
+			"remove the cause, and restart the node: %w", err)
+		n.logger.Error("running without the flash cache", "error", n.formerFlash.recordingErr)
+		return func() {}
+	}
 	n.flash = flashcache.Start(flashcache.Config{
 		Directory: config.Flash.Directory, SizeBytes: config.Flash.SizeBytes, MemoryBytes: n.memory.flashBytes,
 		WriteLimit: cmp.Or(config.Flash.WriteLimit, flashcache.DefaultWriteLimit),
@@ -82,6 +88,9 @@ func (n *node) offerReadToFlash(read readRequest, data *buffer.Buffer) {
 }
 
 func (n *node) describeFlash() *statusapi.Flash {
+	if err := n.formerFlash.recordingErr; err != nil {
+		return &statusapi.Flash{Error: err.Error()}
+	}
 	if n.flash == nil {
 		return nil
 	}

@@ -10,8 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
+	"photostore/internal/base/fsync"
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/flashcache"
 )
@@ -19,16 +21,22 @@ import (
 // flashListFileName is a file of the data directory. It lists the flash directories that may hold its blobs.
 const flashListFileName = ".flash-directories"
 
+// damagedListSuffix names the copy of a damaged list. No erasure succeeds until the operator has removed it.
+const damagedListSuffix = ".damaged"
+
 // formerFlash erases the caches that earlier processes kept in directories other than currentDirectory.
 type formerFlash struct {
 	listPath, currentDirectory string
 	// slot holds a token while an erasure runs.
 	slot chan struct{}
+	// recordingErr is why the process could not list currentDirectory, in which it then neither stores nor erases.
+	recordingErr error
 }
 
 func newFormerFlash(config *Config) formerFlash {
 	return formerFlash{
-		filepath.Join(config.Directory, flashListFileName), config.Flash.Directory, make(chan struct{}, 1),
+		listPath: filepath.Join(config.Directory, flashListFileName), currentDirectory: config.Flash.Directory,
+		slot: make(chan struct{}, 1),
 	}
 }
 
@@ -51,36 +59,73 @@ func (f formerFlash) waitUntilErased(ctx context.Context) error {
 }
 
 func (f formerFlash) eraseDirectories() error {
-	var listed, remaining []string
-	content, err := os.ReadFile(f.listPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		content = []byte("[]")
-	} else if err != nil {
+	listed, err := f.recordCurrentDirectory()
+	if err != nil {
 		return err
 	}
-	err = json.Unmarshal(content, &listed)
-	isDamaged := err != nil
-	if isDamaged {
-		err = fmt.Errorf("%s is damaged; empty any former --flash-dir of this node by hand: %w", f.listPath, err)
-	}
+	var remaining []string
 	for _, directory := range listed {
 		if directory == f.currentDirectory {
-			continue
-		}
-		if erasureErr := flashcache.EraseDirectory(directory); erasureErr != nil {
+			remaining = append(remaining, directory)
+		} else if erasureErr := flashcache.EraseDirectory(directory); erasureErr != nil {
 			remaining = append(remaining, directory)
 			err = errors.Join(err, fmt.Errorf("erase the former flash directory %s: %w", directory, erasureErr))
 		}
 	}
-	if f.currentDirectory != "" {
-		remaining = append(remaining, f.currentDirectory)
+	if len(remaining) < len(listed) {
+		err = errors.Join(err, f.writeList(remaining))
 	}
-	if slices.Equal(listed, remaining) && !isDamaged {
+	return errors.Join(err, f.recordingErr, f.checkDamagedList())
+}
+
+// recordCurrentDirectory returns the list, which then durably has currentDirectory unless that is empty.
+func (f formerFlash) recordCurrentDirectory() (listed []string, err error) {
+	content, err := os.ReadFile(f.listPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		content = []byte("[]")
+	} else if err != nil {
+		return nil, err
+	}
+	needsWrite := json.Unmarshal(content, &listed) != nil
+	if needsWrite {
+		listed = nil
+		if err := replaceFileDurably(f.listPath+damagedListSuffix, content); err != nil {
+			return nil, err
+		}
+	}
+	if f.currentDirectory != "" && !slices.Contains(listed, f.currentDirectory) {
+		listed, needsWrite = append(listed, f.currentDirectory), true
+	}
+	if !needsWrite {
+		return listed, nil
+	}
+	return listed, f.writeList(listed)
+}
+
+func (f formerFlash) writeList(directories []string) error {
+	content, err := json.Marshal(directories)
+	if err != nil {
 		return err
 	}
-	content, encodingErr := json.Marshal(remaining)
-	return errors.Join(err, encodingErr,
-		renameio.WriteFile(f.listPath, content, 0o600, renameio.WithTempDir(filepath.Dir(f.listPath))))
+	return replaceFileDurably(f.listPath, content)
+}
+
+func replaceFileDurably(path string, content []byte) error {
+	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return fsync.SyncDirectory(vfs.Default, filepath.Dir(path))
+}
+
+func (f formerFlash) checkDamagedList() error {
+	_, err := os.Stat(f.listPath + damagedListSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return fmt.Errorf("the list of flash directories was damaged; empty any former --flash-dir of this node by hand, "+
+		"and then remove %s", f.listPath+damagedListSuffix)
 }
 
 func (n *node) eraseFormerFlash(ctx context.Context) {

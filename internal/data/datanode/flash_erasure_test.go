@@ -1,19 +1,34 @@
 package datanode
 
 import (
+	"log/slog"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestDamagedFlashListIsReportedOnceAndRewritten(t *testing.T) {
+func TestDamagedFlashListIsReportedUntilItsCopyIsRemoved(t *testing.T) {
 	for _, content := range []string{"", `["/fla`, "\x00\x00\x00", "{}", "[5]"} {
 		config := Config{Directory: t.TempDir()}
 		config.Flash.Directory = t.TempDir()
 		flash := newFormerFlash(&config)
 		require.NoError(t, os.WriteFile(flash.listPath, []byte(content), 0o600))
 		require.ErrorContains(t, flash.waitUntilErased(t.Context()), flash.listPath, "%q", content)
+		require.ErrorContains(t, flash.waitUntilErased(t.Context()), flash.listPath+damagedListSuffix, "%q", content)
+		require.NoError(t, os.Remove(flash.listPath+damagedListSuffix))
 		require.NoError(t, flash.waitUntilErased(t.Context()), "%q", content)
 	}
+}
+
+func TestFlashIsUnusedIfItsDirectoryCannotBeRecorded(t *testing.T) {
+	config := Config{Directory: filepath.Join(t.TempDir(), "missing")}
+	config.Flash.Directory = t.TempDir()
+	n := &node{logger: slog.New(slog.DiscardHandler)}
+	defer n.startFlash(&config)()
+	require.Nil(t, n.flash)
+	require.Contains(t, n.describeFlash().Error, "cannot record --flash-dir")
+	require.NoError(t, os.Mkdir(config.Directory, 0o700))
+	require.ErrorContains(t, n.formerFlash.waitUntilErased(t.Context()), "restart the node")
 }
