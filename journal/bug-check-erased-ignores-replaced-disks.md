@@ -10,5 +10,7 @@
 
 **Cost.** After the first replacement of a disk, every check needs that flag.
 
-**Test.** `TestErasureCheckNamesAReplacedDiskThatHasLeftTheMap` in `test/deletions`. Earlier formats record no such disk:
-`TestKnownBugErasureCheckMissesADiskThatWasReplacedBeforeFormat4` in `test/upgrade`.
+**Before format 4** a replaced disk and a forgotten node leave the same tombstone. If the map has one at the upgrade, the index records a replaced disk named `unknown`,
+so a cluster that has only forgotten a node needs the flag too.
+
+**Tests.** `TestErasureCheckNamesAReplacedDiskThatHasLeftTheMap` in `test/deletions`, and `TestErasureCheckNamesADiskThatWasReplacedBeforeFormat4` in `test/upgrade`.

@@ -14,10 +14,4 @@
 
 **Rejected.** Without tags in descriptors, a restore would lose them. A rewrite for each change of tags would copy the whole object.
 
-**Not covered.** A tag that is removed while a re-encryption or a copy onto itself is writing it into new blobs. A tag that a re-encryption has sealed, and that an `undo` then removes.
-
-**Test.** `TestErasureCheckReportsRemovedTagsOfAnUpload` in `test/deletions`.
-
-**Still open.** Those cases, and a tag that was removed before format 4, were found by reading the code. These tests in `internal/meta/index` show that the index records no removal:
-`TestKnownBugErasureCheckMissesATagRemovedBeforeFormat4`, `TestKnownBugErasureCheckMissesATagRemovedDuringAReencryption`,
-`TestKnownBugErasureCheckMissesATagRemovedDuringASelfCopy`, `TestKnownBugErasureCheckMissesAReencryptedTagRemovedByUndo`.
+**Test.** `TestErasureCheckReportsRemovedTagsOfAnUpload` in `test/deletions`. [Four further cases](bug-erasure-misses-untracked-tags.md) needed another fix.

@@ -3,18 +3,15 @@ package upgrade
 import (
 	"fmt"
 	"os"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
-func TestKnownBugErasureCheckMissesADiskThatWasReplacedBeforeFormat4(t *testing.T) {
+func TestErasureCheckNamesADiskThatWasReplacedBeforeFormat4(t *testing.T) {
 	oldBinary := os.Getenv("PHOTOSTORE_TEST_BINARY_0_3_0")
 	if oldBinary == "" {
 		t.Skip("set PHOTOSTORE_TEST_BINARY_0_3_0 to the binary of release 0.3.0")
@@ -39,10 +36,6 @@ func TestKnownBugErasureCheckMissesADiskThatWasReplacedBeforeFormat4(t *testing.
 	upgradeAllNodes(cluster)
 	waitForNewestFormat(t, cluster)
 
-	var violation error
-	holders := cluster.ListErasureHolders(before)
-	if !slices.ContainsFunc(holders, func(holder string) bool { return strings.HasPrefix(holder, "replaced_disk:") }) {
-		violation = fmt.Errorf("the holders are %q, expected a replaced disk", holders)
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.Contains(t, cluster.ListErasureHolders(before), "replaced_disk:unknown")
+	require.NotContains(t, cluster.ListErasureHolders(before, "--wiped-replaced-disks"), "replaced_disk:unknown")
 }

@@ -37,4 +37,6 @@ type ReplaceBlobs struct {
 	// Placement and Upload are as in PutObject.
 	Placement *PlacementProof `cbor:"6,keyasint,omitempty"`
 	Upload    model.UploadID  `cbor:"7,keyasint,omitempty"`
+	// SealedTags are the tags in the descriptor of the last blob. They are ignored before model.Format4.
+	SealedTags []model.Pair `cbor:"230,keyasint,omitempty"`
 }

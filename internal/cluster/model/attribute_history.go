@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 )
@@ -26,7 +27,7 @@ type AttributeHistory struct {
 	Former []FormerAttributes
 	// AddedTagMask has bit n set if the version's tag n is not sealed in the descriptor of its last blob.
 	AddedTagMask uint64
-	// SealedTagRemovedAt is when the version first lost a tag that its last blob holds, or zero.
+	// SealedTagRemovedAt is at most the time at which the version first lost a tag that its last blob holds, or zero.
 	SealedTagRemovedAt int64
 }
 
@@ -51,7 +52,7 @@ func (o *Object) RecordAttributeChange(changedAt int64, newTags []Pair, keepsFor
 		Tags: o.Attributes.Tags, IsPublic: o.Attributes.IsPublic,
 	}
 	history.ChangedAt, history.Former = replaced.ReplacedAt, slices.Clone(history.Former)
-	history.trackSealedTags(o.Attributes.Tags, newTags)
+	history.trackSealedTags(o.Attributes.Tags, newTags, history.ChangedAt)
 	if keepsFormer {
 		history.Former = append(history.Former, replaced)
 	}
@@ -72,7 +73,7 @@ func (o *Object) RecordAttributeChange(changedAt int64, newTags []Pair, keepsFor
 	o.History = &history
 }
 
-func (h *AttributeHistory) trackSealedTags(oldTags, newTags []Pair) {
+func (h *AttributeHistory) trackSealedTags(oldTags, newTags []Pair, removedAt int64) {
 	addedTagMask := uint64(1)<<len(newTags) - 1
 	for oldIndex, tag := range oldTags {
 		if h.AddedTagMask&(1<<oldIndex) != 0 {
@@ -81,7 +82,7 @@ func (h *AttributeHistory) trackSealedTags(oldTags, newTags []Pair) {
 		if newIndex := slices.Index(newTags, tag); newIndex >= 0 {
 			addedTagMask &^= 1 << newIndex
 		} else if h.SealedTagRemovedAt == 0 {
-			h.SealedTagRemovedAt = h.ChangedAt
+			h.SealedTagRemovedAt = removedAt
 		}
 	}
 	h.AddedTagMask = addedTagMask
@@ -90,12 +91,31 @@ func (h *AttributeHistory) trackSealedTags(oldTags, newTags []Pair) {
 // HasRemovedSealedTag reports whether the version's blobs hold a tag that it has lost. h may be nil.
 func (h *AttributeHistory) HasRemovedSealedTag() bool { return h != nil && h.SealedTagRemovedAt != 0 }
 
-// CopyForSharedBlobs returns the history of a new version with the same blobs. h and the result may be nil.
+// CopyForSharedBlobs returns the history of a new version with the same blobs and tags. h and the result may be nil.
 func (h *AttributeHistory) CopyForSharedBlobs() *AttributeHistory {
-	if !h.HasRemovedSealedTag() {
+	if h == nil || (h.SealedTagRemovedAt == 0 && h.AddedTagMask == 0) {
 		return nil
 	}
-	return &AttributeHistory{SealedTagRemovedAt: h.SealedTagRemovedAt}
+	return &AttributeHistory{AddedTagMask: h.AddedTagMask, SealedTagRemovedAt: h.SealedTagRemovedAt}
+}
+
+// ReplaceAttributes gives a new version other attributes than those of the manifest from which it has its blobs.
+// A sealed tag that it loses was removed at removedAt or later.
+func (o *Object) ReplaceAttributes(attributes Attributes, removedAt int64) {
+	if !slices.Equal(o.Attributes.Tags, attributes.Tags) {
+		o.History = new(*cmp.Or(o.History, &AttributeHistory{}))
+		o.History.trackSealedTags(o.Attributes.Tags, attributes.Tags, removedAt)
+	}
+	o.Attributes = attributes
+}
+
+// RecordSealedTags follows a replacement of the version's blobs by ones that hold sealedTags.
+func (o *Object) RecordSealedTags(sealedTags []Pair) {
+	if o.History != nil || !slices.Equal(sealedTags, o.Attributes.Tags) {
+		o.History = new(*cmp.Or(o.History, &AttributeHistory{}))
+		o.History.AddedTagMask, o.History.SealedTagRemovedAt = 0, 0
+		o.History.trackSealedTags(sealedTags, o.Attributes.Tags, o.ModifiedAt)
+	}
 }
 
 // FindAttributesAt returns the attributes that the version had at targetTime, and when they were replaced, or zero.

@@ -52,8 +52,12 @@ type Settings struct {
 	RestoreEndedAt int64 `cbor:"182,keyasint,omitempty"`
 	// CollectionResumedAt is when CollectionEnabled last became true, or zero.
 	CollectionResumedAt int64 `cbor:"183,keyasint,omitempty"`
-	// LastReplacedDisk is the name of the last replaced data node that has left the placement map.
+	// LastReplacedDisk is the name of the last replaced data node that has left the placement map, or "unknown".
 	LastReplacedDisk string `cbor:"184,keyasint,omitempty"`
+	// Format4UpgradedAt is when a cluster that had been in use got Format4, or zero. The blobs of the earlier formats
+	// have a generation below Format4Generation.
+	Format4UpgradedAt int64      `cbor:"230,keyasint,omitempty"`
+	Format4Generation Generation `cbor:"231,keyasint,omitempty"`
 }
 
 // RestoreKind says how the current lineage began. The values are stored.
@@ -77,6 +81,14 @@ func (s Settings) NeedsSalvage(lineage Lineage) bool {
 // IsRestoreInProgress reports whether a restore is unfinished, or the cluster is still closed after it.
 func (s Settings) IsRestoreInProgress(lineage Lineage) bool {
 	return s.IsClosed || s.NeedsSalvage(lineage)
+}
+
+// HasUntrackedDescriptor reports whether the last blob of version was sealed before Format4. Only its descriptor then
+// shows whether it holds attributes that the version has lost.
+func (s Settings) HasUntrackedDescriptor(version *Object) bool {
+	lastIndex := len(version.Blobs) - 1
+	return lastIndex >= 0 && version.Blobs[lastIndex].ID.GetGeneration() < s.Format4Generation &&
+		!version.Seals.GetSeal(lastIndex).IsZero()
 }
 
 // NewSettings returns the settings of a new cluster.

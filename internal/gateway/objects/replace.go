@@ -46,6 +46,7 @@ func (s *Store) ReplaceBlobs(
 				Target:  indexcmd.ObjectKey{Bucket: bucket.ID, Key: version.Key},
 				Version: version.Version, IfFirstBlob: version.Blobs[0].ID,
 				Blobs: blobs, Seals: upload.sealer.seals, Placement: placement, Upload: upload.uploadID,
+				SealedTags: version.Attributes.Tags,
 			}}
 		})
 	if err != nil && upload.uploadID != 0 {

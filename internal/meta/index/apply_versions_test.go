@@ -24,6 +24,7 @@ func (f *fixture) buildReplacement(bucket model.BucketID, object *model.Object) 
 	return indexcmd.Command{ReplaceBlobs: &indexcmd.ReplaceBlobs{
 		Target: indexcmd.ObjectKey{Bucket: bucket, Key: object.Key}, Version: object.Version,
 		IfFirstBlob: object.Blobs[0].ID, Blobs: []model.BlobRef{blob}, Placement: f.buildPlacement(),
+		SealedTags: object.Attributes.Tags,
 	}}
 }
 

@@ -186,7 +186,7 @@ func (r *reference) rewriteObject(rewrite *indexcmd.RewriteObject, now int64) in
 		return buildFailure(model.CodeUnavailable)
 	}
 	object := *latest
-	object.Attributes = rewrite.Attributes
+	object.ReplaceAttributes(rewrite.Attributes, latest.ModifiedAt)
 	return r.addVersion(object, now)
 }
 

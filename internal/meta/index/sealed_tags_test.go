@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
-	"photostore/test/knownbug"
 )
 
 // sealedTagFixture has the one key photos/photo. tags is the tag set that a test writes into its blobs.
@@ -19,8 +19,8 @@ type sealedTagFixture struct {
 	tags   []model.Pair
 }
 
-func newSealedTagFixture(t *testing.T, format model.Format, bucket model.Bucket) sealedTagFixture {
-	f := newFixtureWithFormat(t, 1, format)
+func newSealedTagFixture(t *testing.T, bucket model.Bucket) sealedTagFixture {
+	f := newFixtureWithFormat(t, 1, model.Format4)
 	bucket.Name = "photos"
 	return sealedTagFixture{f, f.createBucket(bucket), []model.Pair{{Name: "sealed", Value: "1"}}}
 }
@@ -54,7 +54,7 @@ func (f sealedTagFixture) checkRemovalIsRecorded() error {
 
 func TestRemovalOfASealedTagIsRecorded(t *testing.T) {
 	t.Parallel()
-	f := newSealedTagFixture(t, model.Format4, model.Bucket{})
+	f := newSealedTagFixture(t, model.Bucket{})
 	f.requireCommit(f.buildPut(f.bucket, "photo"))
 	f.setTags(f.tags)
 	f.requireCommit(f.buildReplacement(f.bucket, f.getObject()))
@@ -62,40 +62,31 @@ func TestRemovalOfASealedTagIsRecorded(t *testing.T) {
 	require.NoError(t, f.checkRemovalIsRecorded())
 }
 
-func TestKnownBugErasureCheckMissesATagRemovedBeforeFormat4(t *testing.T) {
+func TestErasureCheckFindsATagRemovedDuringAReencryption(t *testing.T) {
 	t.Parallel()
-	f := newSealedTagFixture(t, model.Format3, model.Bucket{})
-	f.requireCommit(f.buildTaggedPut())
-	f.setTags(nil)
-	f.requireCommit(indexcmd.Command{UpgradeFormat: model.Format4})
-	knownbug.ExpectFailure(t, f.checkRemovalIsRecorded())
-}
-
-func TestKnownBugErasureCheckMissesATagRemovedDuringAReencryption(t *testing.T) {
-	t.Parallel()
-	f := newSealedTagFixture(t, model.Format4, model.Bucket{})
+	f := newSealedTagFixture(t, model.Bucket{})
 	f.requireCommit(f.buildPut(f.bucket, "photo"))
 	f.setTags(f.tags)
 	replacement := f.buildReplacement(f.bucket, f.getObject())
 	f.setTags(nil)
 	f.requireCommit(replacement)
-	knownbug.ExpectFailure(t, f.checkRemovalIsRecorded())
+	require.NoError(t, f.checkRemovalIsRecorded())
 }
 
-func TestKnownBugErasureCheckMissesATagRemovedDuringASelfCopy(t *testing.T) {
+func TestErasureCheckFindsATagRemovedDuringASelfCopy(t *testing.T) {
 	t.Parallel()
-	f := newSealedTagFixture(t, model.Format4, model.Bucket{})
+	f := newSealedTagFixture(t, model.Bucket{})
 	source := f.requireCommit(f.buildTaggedPut()).Version
 	selfCopy := f.buildTaggedPut()
 	selfCopy.PutObject.Source = indexcmd.SelfCopy{Version: source, KeepsTags: true}
 	f.setTags(nil)
 	f.requireCommit(selfCopy)
-	knownbug.ExpectFailure(t, f.checkRemovalIsRecorded())
+	require.NoError(t, f.checkRemovalIsRecorded())
 }
 
-func TestKnownBugErasureCheckMissesAReencryptedTagRemovedByUndo(t *testing.T) {
+func TestErasureCheckFindsAReencryptedTagRemovedByUndo(t *testing.T) {
 	t.Parallel()
-	f := newSealedTagFixture(t, model.Format4, model.Bucket{Versioning: model.VersioningEnabled})
+	f := newSealedTagFixture(t, model.Bucket{Versioning: model.VersioningEnabled})
 	source := f.requireCommit(f.buildPut(f.bucket, "photo")).Version
 	f.setTags(f.tags)
 	f.requireCommit(f.buildReplacement(f.bucket, f.getObject()))
@@ -103,5 +94,15 @@ func TestKnownBugErasureCheckMissesAReencryptedTagRemovedByUndo(t *testing.T) {
 	undo.LinkVersion.Attributes = &model.Attributes{}
 	f.requireCommit(undo)
 	f.requireCommit(buildDelete(f.bucket, "photo", source))
-	knownbug.ExpectFailure(t, f.checkRemovalIsRecorded())
+	require.NoError(t, f.checkRemovalIsRecorded())
+}
+
+func TestReencryptionReleasesARemovedTag(t *testing.T) {
+	t.Parallel()
+	f := newSealedTagFixture(t, model.Bucket{})
+	f.requireCommit(f.buildTaggedPut())
+	f.setTags(nil)
+	f.requireCommit(f.buildReplacement(f.bucket, f.getObject()))
+	require.Zero(t, f.getObject().History.GetTagsReplacedAt())
+	require.Len(t, f.query(indexquery.Query{Settings: true}).SealedTagReleaseTimes, 1)
 }

@@ -18,6 +18,10 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 	if err != nil {
 		return nil, err
 	}
+	descriptors, err := c.newDescriptorSearch(ctx)
+	if err != nil {
+		return nil, err
+	}
 	isSelected := func(bucket model.Bucket) bool { return c.Bucket == "" || bucket.Name == c.Bucket }
 	if c.Bucket != "" && !slices.ContainsFunc(listing.Buckets, isSelected) {
 		return nil, fmt.Errorf("no bucket is named %q", c.Bucket)
@@ -36,7 +40,10 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 			}
 			keyCount += len(keys)
 			c.OnProgress("searched %d keys of %s for old versions", keyCount, bucket.Name)
-			return nil
+			if holdsCopies {
+				return nil
+			}
+			return descriptors.searchKeys(ctx, bucket.Name, keys)
 		})
 		if err != nil {
 			return nil, fmt.Errorf("list the versions of %s: %w", bucket.Name, err)
@@ -51,9 +58,13 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 		if holdsCopies {
 			reason = "it keeps %d versions from a restore, such as %q, which may be copies of deleted objects"
 		}
+		bucketHolders := descriptors.takeHolders(bucket.Name)
 		if heldCount > 0 {
-			holders = append(holders, Holder{KindBucket, bucket.Name, fmt.Sprintf(reason, heldCount, example)})
-		} else if c.VersionsGoneAt.IsZero() && bucket.Versioning != model.VersioningOff {
+			holder := Holder{KindBucket, bucket.Name, fmt.Sprintf(reason, heldCount, example)}
+			bucketHolders = append(bucketHolders, holder)
+		}
+		holders = append(holders, bucketHolders...)
+		if len(bucketHolders) == 0 && c.VersionsGoneAt.IsZero() && bucket.Versioning != model.VersioningOff {
 			clearedBuckets = append(clearedBuckets, Holder{
 				KindBucket, bucket.Name, "it has no version of that time left, but may have removed one just now",
 			})
@@ -100,8 +111,11 @@ func (c *checker) checkDeletedBuckets(ctx context.Context) ([]Holder, error) {
 		return []Holder{{Kind: KindBucket, Reason: "a bucket with versioning was deleted after that time, " +
 			"and may have kept a version until then"}}, nil
 	case tagReleasedAt >= before:
-		return []Holder{{Kind: KindBucket, Reason: "an object whose blobs held a removed tag " +
+		return []Holder{{Kind: KindBucket, Reason: "an object whose blobs may have held a removed tag " +
 			"was deleted or replaced after that time"}}, nil
+	case result.Settings.Format4UpgradedAt >= before:
+		return []Holder{{Kind: KindBucket, Reason: "that time precedes the upgrade to format 4, " +
+			"until which the index did not record when blobs with a removed tag were released"}}, nil
 	}
 	return nil, nil
 }

@@ -53,6 +53,13 @@ func readDescriptor(ctx context.Context, index *metaclient.Client, id model.Blob
 	if err != nil {
 		return nil, err
 	}
+	return readDescriptorFromHolders(ctx, index, placementMap, keys, id)
+}
+
+func readDescriptorFromHolders(
+	ctx context.Context, index *metaclient.Client, placementMap *ring.Map, keys map[model.DataKeyID]*model.DataKey,
+	id model.BlobID,
+) (*seal.Descriptor, error) {
 	partition := placementMap.LocateBlob(id)
 	failures := fmt.Errorf("no data node has returned the descriptor of blob %s", id)
 	for _, holder := range partition.ListHolders() {

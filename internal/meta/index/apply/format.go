@@ -23,8 +23,23 @@ func (t *Transaction) upgradeFormat(format model.Format) error {
 	if t.Format < model.Format4 && format >= model.Format4 && len(t.RestorePoints) > 0 {
 		t.Settings.RestoreEndedAt = max(t.batch.time, t.LeaderTime) // The earlier formats do not record it.
 	}
+	if t.Format < model.Format4 && format >= model.Format4 {
+		t.recordUntrackedErasures()
+	}
 	t.Format = max(t.Format, format)
 	return nil
+}
+
+// recordUntrackedErasures tells the proof of deletion what the formats before model.Format4 have not recorded.
+func (t *Transaction) recordUntrackedErasures() {
+	if t.PlacementMap == nil || t.PlacementMap.GetMaxNodeID() == 0 {
+		return // No disk has ever had a blob.
+	}
+	t.Settings.Format4UpgradedAt, t.Settings.Format4Generation = max(t.batch.time, t.LeaderTime), t.Generation+1
+	// A tombstone does not show whether its node was replaced, or forgotten by the operator.
+	if len(slices.Collect(t.PlacementMap.Nodes())) < int(t.PlacementMap.GetMaxNodeID()) {
+		t.Settings.LastReplacedDisk = "unknown"
+	}
 }
 
 // disableUnfilteredRules disables the lifecycle rules that release 0.1.0 accepted without Filter or

@@ -36,7 +36,7 @@ func (t *Transaction) checkPut(command *indexcmd.PutObject, key keyState) error 
 	if err := t.checkWriteCondition(command.Condition, key); err != nil {
 		return err
 	}
-	return t.applySelfCopy(key, command.Source, &command.Object.Attributes)
+	return t.applySelfCopy(key, command.Source, &command.Object)
 }
 
 // linkUploadedBlobs hands its blobs over to object, and ends their internal upload unless uploadID is zero.
@@ -95,8 +95,8 @@ func checkCondition(condition indexcmd.Condition, row *rows.Version) error {
 	return condition.CheckVersion(row.Version, row.FormatETag())
 }
 
-// applySelfCopy checks that the source of a copy within key still exists, and updates attributes from it.
-func (t *Transaction) applySelfCopy(key keyState, source indexcmd.SelfCopy, attributes *model.Attributes) error {
+// applySelfCopy checks that the source of a copy within key still exists, and updates the tags of object from it.
+func (t *Transaction) applySelfCopy(key keyState, source indexcmd.SelfCopy, object *model.Object) error {
 	if source.Version == 0 || t.Format < model.Format2 {
 		return nil
 	}
@@ -106,9 +106,20 @@ func (t *Transaction) applySelfCopy(key keyState, source indexcmd.SelfCopy, attr
 			"the source version of key %q was replaced or deleted during the copy", key.Key)
 	}
 	if source.KeepsTags {
+		attributes := object.Attributes
 		attributes.Tags = row.Attributes.Tags
+		t.replaceAttributes(object, attributes, row)
 	}
 	return nil
+}
+
+// replaceAttributes gives attributes to object, which is a copy of source and has its blobs already.
+func (t *Transaction) replaceAttributes(object *model.Object, attributes model.Attributes, source *rows.Version) {
+	if t.Format < model.Format4 {
+		object.Attributes = attributes
+	} else {
+		object.ReplaceAttributes(attributes, source.ModifiedAt)
+	}
 }
 
 var errNoSuchKey = model.Errorf(model.CodeNoSuchKey, "the key does not exist")
@@ -127,7 +138,7 @@ func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.Co
 	}
 	if replaced != nil {
 		t.releaseVersionBlobs(replaced.Blobs)
-		t.recordSealedTagRelease(key, replaced.History)
+		t.recordSealedTagRelease(key, replaced)
 		if !replaced.IsCurrent {
 			t.deleteHistoryRow(key.ObjectKey, replaced)
 			t.recordRemovedDelete(key, replaced)
@@ -244,7 +255,7 @@ func (t *Transaction) deleteObject(
 // removeVersion removes one version for good. If it was the newest, the next one takes over.
 func (t *Transaction) removeVersion(key keyState, row *rows.Version) {
 	t.releaseVersionBlobs(row.Blobs)
-	t.recordSealedTagRelease(key, row.History)
+	t.recordSealedTagRelease(key, row)
 	if !row.IsCurrent {
 		t.deleteHistoryRow(key.ObjectKey, row)
 		if key.current != nil {
@@ -333,14 +344,15 @@ func (t *Transaction) rewriteObject(command *indexcmd.RewriteObject) (result ind
 	if key.bucket.Versioning == model.VersioningEnabled || !key.current.IsNullVersion {
 		return result, indexcmd.ErrVersioningChanged
 	}
-	if err := t.applySelfCopy(key, command.Source, &command.Attributes); err != nil {
+	object := key.current.Object
+	object.Origin = model.VersionOrigin{}
+	t.replaceAttributes(&object, command.Attributes, key.current)
+	if err := t.applySelfCopy(key, command.Source, &object); err != nil {
 		return result, err
 	}
 	if err := t.checkRestoredBlobs(key.current.Blobs); err != nil {
 		return result, err
 	}
-	object := key.current.Object
-	object.Attributes, object.Origin = command.Attributes, model.VersionOrigin{}
 	// The blobs pass to the new version, so the replaced one releases none.
 	replaced := *key.current
 	replaced.Blobs = nil

@@ -56,7 +56,9 @@ func (t *Transaction) linkVersion(command *indexcmd.LinkVersion) (result indexcm
 	}
 	object := source.Object
 	object.Origin = origin
-	assignIfSet(&object.Attributes, command.Attributes)
+	if command.Attributes != nil {
+		t.replaceAttributes(&object, *command.Attributes, source)
+	}
 	isKeyPrivate := key.current == nil || !key.current.Attributes.IsPublic
 	if (command.KeepsKeyPrivate && isKeyPrivate) || key.bucket.CheckNewACL(object.Attributes.IsPublic) != nil {
 		object.Attributes.IsPublic = false
@@ -108,14 +110,14 @@ func (t *Transaction) replaceBlobs(command *indexcmd.ReplaceBlobs) (result index
 	}
 	replaced := *row
 	replaced.Blobs, replaced.Seals = command.Blobs, command.Seals
-	if row.History != nil {
-		replaced.History = new(*row.History)
-		replaced.History.AddedTagMask = 0
+	if t.Format >= model.Format4 {
+		replaced.RecordSealedTags(command.SealedTags)
 	}
 	if err := t.linkUploadedBlobs(key.ObjectKey, command.Upload, &replaced.Object, command.Placement); err != nil {
 		return result, err
 	}
 	t.releaseVersionBlobs(row.Blobs)
+	t.recordSealedTagRelease(key, row)
 	t.storeEditedVersion(key, &replaced)
 	return describeVersion(&replaced.Object), nil
 }
@@ -135,8 +137,8 @@ func (t *Transaction) expireAttributes(command *indexcmd.ExpireAttributes) {
 	}
 }
 
-func (t *Transaction) recordSealedTagRelease(key keyState, history *model.AttributeHistory) {
-	if history.HasRemovedSealedTag() {
+func (t *Transaction) recordSealedTagRelease(key keyState, row *rows.Version) {
+	if row.History.HasRemovedSealedTag() || t.Settings.HasUntrackedDescriptor(&row.Object) {
 		times, hash := map[uint8]int64{}, model.HashBucketName(key.bucket.Name)
 		maps.Copy(times, t.SealedTagReleaseTimes)
 		times[hash] = max(times[hash], t.LeaderTime, t.batch.time)

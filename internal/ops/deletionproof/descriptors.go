@@ -1,0 +1,85 @@
+package deletionproof
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/ops/indexread"
+	"photostore/internal/ops/salvage"
+)
+
+// descriptorSearch finds the attributes that were removed before model.Format4, and that blobs still hold. The index
+// has no record of them, so it compares the versions with their descriptors on the data disks.
+type descriptorSearch struct {
+	index    *metaclient.Client
+	settings *model.Settings
+	// The remaining fields describe one bucket.
+	heldCount int
+	example   string
+	readErr   error
+}
+
+func (c *checker) newDescriptorSearch(ctx context.Context) (*descriptorSearch, error) {
+	result, _, err := c.index.Query(ctx, indexquery.Query{Settings: true})
+	return &descriptorSearch{index: c.index, settings: result.Settings}, err
+}
+
+// checkFormat precedes the stages, which rely on the records of model.Format4.
+func (c *checker) checkFormat(ctx context.Context) ([]Holder, error) {
+	state, err := c.index.RefreshState(ctx)
+	if err != nil || state.Format >= model.Format4 {
+		return nil, err
+	}
+	return []Holder{{Kind: KindFormat, Reason: fmt.Sprintf("format %d records neither removed tags nor "+
+		"replaced disks; upgrade every process", state.Format)}}, nil
+}
+
+// searchKeys fails only if the index does not answer. It ends with the first unreadable descriptor of a bucket.
+func (s *descriptorSearch) searchKeys(ctx context.Context, bucket string, keys []indexread.KeyHistory) error {
+	if s.settings.Format4Generation == 0 || s.readErr != nil {
+		return nil
+	}
+	var lookups []indexquery.ResolveQuery
+	for _, history := range keys {
+		for _, listed := range history {
+			lookups = append(lookups, indexquery.ResolveQuery{Bucket: bucket, Key: listed.Key, Version: listed.Version})
+		}
+	}
+	versions, err := indexread.ResolveVersions(ctx, s.index, lookups)
+	versions = slices.DeleteFunc(versions, func(version *model.Object) bool {
+		return version == nil || !s.settings.HasUntrackedDescriptor(version)
+	})
+	if err != nil || len(versions) == 0 {
+		return err
+	}
+	held, err := salvage.FindRemovedAttributes(ctx, s.index, versions)
+	if s.readErr = err; len(held) > 0 {
+		s.heldCount, s.example = s.heldCount+len(held), cmp.Or(s.example, held[0].Key)
+	}
+	return ctx.Err()
+}
+
+// takeHolders ends the search of a bucket.
+func (s *descriptorSearch) takeHolders(bucket string) (holders []Holder) {
+	if s.heldCount > 0 {
+		holders = append(holders, Holder{KindBucket, bucket, fmt.Sprintf(
+			"the blobs of %d versions from before format 4, such as %q, hold tags or metadata that were removed; "+
+				"remove those versions or copy each onto itself, or rotate the data key and re-encrypt",
+			s.heldCount, s.example)})
+	}
+	if s.readErr != nil {
+		holders = append(holders, Holder{
+			KindBucket, bucket,
+			"its blobs from before format 4 may hold removed tags: " +
+				strings.ReplaceAll(s.readErr.Error(), "\n", "; "),
+		})
+	}
+	*s = descriptorSearch{index: s.index, settings: s.settings}
+	return holders
+}

@@ -1,0 +1,68 @@
+package upgrade
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
+)
+
+func TestErasureCheckFindsATagRemovedBeforeFormat4(t *testing.T) {
+	oldBinary := os.Getenv("PHOTOSTORE_TEST_BINARY_0_3_0")
+	if oldBinary == "" {
+		t.Skip("set PHOTOSTORE_TEST_BINARY_0_3_0 to the binary of release 0.3.0")
+	}
+	t.Parallel()
+	cluster, key := startOldCluster(t, oldBinary), new("photo")
+	var client *s3.Client
+	for _, name := range []string{"rewritten", "unchanged", "untagged"} {
+		client = cluster.CreateBucket(name).Client
+		_, err := client.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: &name, Key: key, Body: strings.NewReader("content"), Tagging: new("sealed=1"),
+			Metadata: map[string]string{"owner": "secret"},
+		})
+		require.NoError(t, err)
+	}
+	_, err := client.DeleteObjectTagging(t.Context(), &s3.DeleteObjectTaggingInput{Bucket: new("untagged"), Key: key})
+	require.NoError(t, err)
+	_, err = client.CopyObject(t.Context(), &s3.CopyObjectInput{
+		Bucket: new("rewritten"), Key: key, CopySource: new("rewritten/photo"), MetadataDirective: "REPLACE",
+	})
+	require.NoError(t, err)
+	removedBefore := time.Now()
+	oldFormatHolders := cluster.ListErasureHolders(removedBefore)
+	upgradeAllNodes(cluster)
+	waitForNewestFormat(t, cluster)
+	cluster.WaitUntilSettled()
+
+	listBuckets := func(before time.Time, arguments ...string) string {
+		return strings.Join(slices.DeleteFunc(cluster.ListErasureHolders(before, arguments...),
+			func(holder string) bool { return !strings.HasPrefix(holder, "bucket:") }), " ")
+	}
+	require.Equal(t, "bucket:rewritten bucket:untagged", listBuckets(removedBefore, "--versions-gone=0s"))
+	require.Equal(t, "bucket:", listBuckets(removedBefore, "unchanged"), "format 3 may have released other blobs")
+	require.Contains(t, oldFormatHolders, "format:")
+	upgradedBefore, holders := time.Now(), cluster.ListErasureHolders(removedBefore)
+	require.NotContains(t, holders, "format:")
+	require.NotContains(t, holders, "replaced_disk:unknown")
+	require.Empty(t, listBuckets(upgradedBefore, "unchanged"))
+
+	_, err = client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new("untagged"), Key: key})
+	require.NoError(t, err)
+	require.Equal(t, "bucket:", listBuckets(upgradedBefore, "untagged"), "the erasure begins with the delete")
+
+	dataNodes := cluster.ListNames(harness.RoleData)
+	cluster.Kill(dataNodes...)
+	require.Equal(t, "bucket:unchanged", listBuckets(upgradedBefore, "unchanged"), "no descriptor is readable")
+	cluster.Start(dataNodes...)
+	cluster.WaitUntilSettled()
+	cluster.Run("data-key", "rotate", "--now")
+	cluster.Run("data-key", "reencrypt")
+	require.Empty(t, listBuckets(removedBefore, "--versions-gone=0s"))
+}
