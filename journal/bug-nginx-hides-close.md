@@ -8,8 +8,8 @@ address deleted or overwrote the keys. When the link returned, 1 to 28% of those
 **Cause.** nginx ignores a close that it learns of while it still streams a body, and gets no second event. On an idle connection to a gateway it also
 sends a request before it checks its client. The gateway saw a new request on an open connection.
 
-**Fix.** The configuration opens a new connection for each write. A failed link fails that connect, and nginx checks the client of a streamed upload while it connects.
-`proxy_send_timeout` drops an upload that stalls for 15 s.
+**First fix.** The configuration opens a new connection for each write. A failed link fails that connect, and nginx checks the client of a streamed upload while it connects.
+`proxy_send_timeout` drops an upload that stalls for 15 s. A pause or a shorter stall within a streamed body still hid the close.
 
 **Failed attempt.** nginx sent the time at which it forwarded a request, and the gateway started the delay of invariant I6 there. That covered a stall
 within the body, but no pause. It was removed: a skew of 5 s refused sequential writes, slow clients got 503 without a fault, a restore ordered
@@ -20,12 +20,24 @@ uploads by their starts, and a proxy's clock could backdate an acknowledged writ
 | That time, only to refuse | The gateway cannot tell a stalled link from a slow client, so slow clients would still get 503 |
 | `proxy_request_buffering on` | Every upload, of up to 5 GiB, would lie unencrypted on the proxy's disk |
 | A `proxy_send_timeout` of 250 ms | Ordinary backpressure would fail uploads |
+| Count every wait for a streamed body as delay | A slow client would get 503 after any concurrent write of its key. Only a draining gateway does this |
 
-**Cost.** One TCP handshake between nginx and a gateway for each write. An upload that its gateway does not read for 15 s gets 504.
+**Fix.** nginx's source shows one way to make it look at that close again: it checks its client when it starts an upstream request.
+The configuration marks a streamed upload with a header. At the end of the body the gateway answers with `X-Accel-Redirect` and a random token, and nginx
+returns the token on a second connection unless its client has left. Only then does the body end for the S3 handler. The second connection
+gets the response, and its close drops the write. No clock takes part. An older gateway ignores the header, and an older configuration does not send it.
 
-**What remains.** A pause of nginx, or a shorter stall of its link, that begins within a streamed body still hides the close:
-`TestKnownBugNginxDropsAnUploadAbandonedDuringItsPause` and `TestKnownBugNginxDropsAnUploadAbandonedDuringALinkStall`.
-After a pause that preceded the requests, 4 of 12 abandoned uploads below 100,000 bytes still committed over HTTPS, and none of 48 larger ones.
-Probably nginx handles the close only after it has sent them.
+On real processes, 336 uploads of 0 to 300,000 bytes were abandoned during pauses of nginx, over HTTP and HTTPS, and their keys were deleted.
+Without the confirmation 38 returned. With it none did, in four runs. Three of those had Ethernet's segment size, reused connections and TLS alerts.
 
-**Test.** `TestNginxSendsEachWriteOnANewConnection`.
+**Cost.** One TCP handshake between nginx and a gateway for each write, and a second one for each streamed upload. An abandoned upload keeps its last blob
+in the gateway's memory or spool for 10 s. An upload that its gateway does not read for 15 s gets 504. Each server of an upstream must be a single gateway.
+
+**Limits.** A draining gateway counts the delay from the header's arrival, so it misses a stall that begins between nginx's connect and that header.
+An earlier test saw 4 of 12 abandoned uploads below 100,000 bytes commit over HTTPS after a pause. Those are not streamed, and get no confirmation.
+None of the 1,200 such uploads in the five runs above committed. A close that has not yet reached nginx's host is unknown to any proxy.
+
+**Tests.** `TestNginxDropsAnUploadAbandonedDuringItsPause` and `TestNginxDropsAnUploadAbandonedDuringALinkStall` fail without the confirmation. They keep the faults
+of the former known-bug tests, but a real gateway has replaced the listener that only watched the connection, and the key must not exist.
+`TestNginxCommitsASlowUploadAfterAConcurrentWrite`, `TestNginxSendsEachWriteOnANewConnection`, `TestNginxFailsAnUploadAfterItsSendTimeout`
+and `internal/gateway/confirmation_test.go` cover the rest.

@@ -70,7 +70,7 @@ No fault test changed. The unit tests that are new since d4b8ba7 ran 20 times on
 | `TestWipedDirectoryIsReportedWhileRunning` | As strict. It repeats only the removal of the directory |
 | The index's reference model, `field_numbers.txt` | As strict. They follow new fields. The one field that left the list was never released |
 | `TestChangeOfTagsFollowsALargeWriteInProgress` | Removed with its [fix](bug-needless-refusals-across-elections.md). `TestKnownBugDelayedWriteSucceedsAfterAChangeOfTags` shows the refusal |
-| The three tests of `X-Photostore-Forwarded-At` | Removed with that header. `TestNginxSendsEachWriteOnANewConnection` replaces the stall before the request. A stall within the body [can lose data again](bug-nginx-hides-close.md), which `TestKnownBugNginxDropsAnUploadAbandonedDuringALinkStall` shows |
+| The three tests of `X-Photostore-Forwarded-At` | Removed with that header. `TestNginxSendsEachWriteOnANewConnection` replaces the stall before the request. A stall within the body needed [a further fix](bug-nginx-hides-close.md), which `TestNginxDropsAnUploadAbandonedDuringALinkStall` covers |
 
 That last test missed its bug in 17 of 60 runs. Its body of 120,000 bytes fitted the 192 KiB of buffers towards the gateway, so nginx never stalled, and the result depended on when the FIN arrived.
 Sending the FIN with the last bytes still missed it in 12 of 120. With 250,000 bytes, 53 KB stay unread in nginx's socket, so the stall is real.
@@ -85,4 +85,3 @@ Sending the FIN with the last bytes still missed it in 12 of 120. With 250,000 b
 - CI has HAProxy 2.6, so it does not reach the assertions of `TestKnownBugHAProxyReadsTheRestOfAnUploadWhoseGatewayDied` for HAProxy 3.0.
 - 17a18a2 gave up part of the rollback check for availability, and its tests followed. A witness round waits for a second rack only until `witnessSpreadTimeout`,
   and a restarted group serves with two of three data nodes silent. `TestKnownBugRollbackIsUnnoticedIfBothWitnessesStayDown` shows the loss that this allows.
-- No test covers nginx's `proxy_send_timeout` of 15 s.

@@ -53,6 +53,11 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	ctx := request.Context()
 	socket, startedAt := ctx.Value(socketKey{}).(*clientSocket), s.clock.getUptime()
+	// A confirmation skips admission, which its upload has passed.
+	if isConfirmation(request) {
+		s.serveConfirmation(writer, request, socket)
+		return
+	}
 	socket.beginRequest(request)
 	defer func() {
 		now := s.clock.getUptime()
@@ -70,13 +75,14 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		socket.requester = s.newRequester(socket, startedAt)
 		gate, client = s.writeGate, socket.requester
+		s.requireConfirmation(writer, request, socket)
 		if request.TLS != nil && (request.ContentLength < 0 || request.ContentLength > maxSmallUploadSize) {
 			s.sockets.chargeRecordBuffer(socket)
 		}
 	}
 	gate.RecordArrival(s.clock.origin.Add(startedAt))
 	if s.admitRequest(socket, request, gate) != nil || s.isAbandoned(socket, startedAt) {
-		writeSlowDown(writer)
+		writeUnavailable(writer, slowDownResponse)
 		return
 	}
 	s.handler.ServeRequest(writer, request, client)
@@ -121,8 +127,8 @@ func (s *server) admitTransfer(ctx context.Context, size int64) error {
 	return s.pacer.admitTransfer(ctx, size)
 }
 
-func writeSlowDown(writer http.ResponseWriter) {
+func writeUnavailable(writer http.ResponseWriter, document string) {
 	writer.Header().Set("Content-Type", "application/xml")
 	writer.WriteHeader(http.StatusServiceUnavailable)
-	_, _ = io.WriteString(writer, slowDownResponse) // A failed write means that the client has left.
+	_, _ = io.WriteString(writer, document) // A failed write means that the client has left.
 }

@@ -31,6 +31,11 @@ type requester struct {
 	readMarks []uptime
 	// sendingAt is an uptime at which the client had not finished sending, or zero.
 	sendingAt atomic.Int64
+	// watchedSocket is the connection whose close shows that the client has left. It is nil from the request for
+	// a confirmation until its arrival. The body has not ended then, so only the staging of blobs can commit.
+	watchedSocket atomic.Pointer[clientSocket]
+	// isUnconfirmed means that the waits for the body may have been a proxy's, after its client had left.
+	isUnconfirmed atomic.Bool
 }
 
 // newRequester is called when the header of a request has been read, at startedAt.
@@ -43,10 +48,12 @@ func (s *server) newRequester(client *clientSocket, startedAt uptime) *requester
 	if info, err := client.getTCPInfo(); err == nil {
 		age = max(0, time.Duration(info.Last_data_recv)*time.Millisecond-maxKernelTick)
 	}
-	return &requester{
+	created := &requester{
 		server: s, socket: client, startedAt: startedAt,
 		earliestArrival: client.receive.getSendingAt(), arrivedAt: s.clock.getUptime() - age,
 	}
+	created.watchedSocket.Store(client)
+	return created
 }
 
 // recordRead takes one read of the body from the client's socket.
@@ -61,18 +68,24 @@ func (r *requester) recordRead(byteCount int, startedAt uptime) {
 }
 
 func (r *requester) CheckConnected() error {
-	if err := r.socket.checkConnected(); err != nil {
-		r.server.metrics.droppedMutations.Inc()
-		return err
+	if socket := r.watchedSocket.Load(); socket != nil {
+		// A confirmation may have begun, and closed socket, since the first load.
+		if err := socket.checkConnected(); err != nil && r.watchedSocket.Load() == socket {
+			r.server.metrics.droppedMutations.Inc()
+			return err
+		}
 	}
 	return r.server.pauses.checkRequest(r.earliestArrival, r.startedAt, r.server.clock.getUptime())
 }
 
 func (r *requester) GetTiming() metaclient.RequestTiming {
-	origin := r.server.clock.origin
+	origin, sendingAt := r.server.clock.origin, r.socket.receive.getSendingAt()
+	if r.isUnconfirmed.Load() {
+		sendingAt = r.earliestArrival
+	}
 	return metaclient.RequestTiming{
 		ArrivedAt:    origin.Add(r.arrivedAt),
-		DelayStart:   origin.Add(max(r.socket.receive.getSendingAt(), uptime(r.sendingAt.Load()))),
+		DelayStart:   origin.Add(max(sendingAt, uptime(r.sendingAt.Load()))),
 		ConnectionID: r.socket.connectionID,
 	}
 }

@@ -63,6 +63,9 @@ type server struct {
 	health                healthEndpoint
 	isDraining            atomic.Bool
 	drainTimeout          time.Duration
+	// pendingUploads maps a token to its *pendingUpload.
+	pendingUploads      sync.Map
+	confirmationTimeout time.Duration
 
 	listeners []net.Listener
 	// certificates is nil without HTTPS.
@@ -72,7 +75,7 @@ type server struct {
 // newServer returns a server whose handler the caller sets. spoolFile may be nil.
 func newServer(config Config, spoolFile *spool.File) *server {
 	s := &server{config: config, clock: clock{origin: time.Now()}, reportSchedulingDelay: func(time.Duration) {}}
-	s.drainTimeout = drainTimeout
+	s.drainTimeout, s.confirmationTimeout = drainTimeout, confirmationTimeout
 	s.sockets = &socketTable{
 		clock: s.clock, maxCount: config.Memory.MaxConnections, stallTimeout: stallTimeout, spool: spoolFile,
 		sockets: map[*clientSocket]socketMemory{},

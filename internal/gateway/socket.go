@@ -36,6 +36,8 @@ type clientSocket struct {
 	// ctx is the parent of the requests' context. It has no parent itself, so that connections share no lock.
 	ctx            context.Context
 	cancelRequests context.CancelFunc
+	// closed is closed when the socket leaves the table.
+	closed chan struct{}
 
 	// The table's scan reads the fields of this group from another goroutine. readWait covers the
 	// request body during a request, and the wait for the next request otherwise.

@@ -66,7 +66,7 @@ func (t *socketTable) getUtilization(size int) float64 {
 
 // addSocket returns nil if the table is full, or if the kernel does not describe the connection.
 func (t *socketTable) addSocket(accepted *net.TCPConn) *clientSocket {
-	added := &clientSocket{Conn: rawsocket.Wrap(accepted), table: t}
+	added := &clientSocket{Conn: rawsocket.Wrap(accepted), table: t, closed: make(chan struct{})}
 	added.ctx, added.cancelRequests = context.WithCancel(context.Background())
 	if added.beginReceiving() != nil {
 		return nil
@@ -111,6 +111,7 @@ func (t *socketTable) removeSocket(removed *clientSocket) {
 	if memory, isOpen := t.sockets[removed]; isOpen {
 		t.usedBytes -= memory.getTotalBytes()
 		delete(t.sockets, removed)
+		close(removed.closed)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -19,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"photostore/internal/cluster/metaclient"
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 func TestNginxSendsEachWriteOnANewConnection(t *testing.T) {
@@ -75,13 +76,13 @@ func (s proxySetup) awaitEventLoop() {
 	}
 }
 
-// abandonUpload sends a header, calls beforeBody, and sends a body of size bytes and a FIN.
+// abandonUpload sends header, calls beforeBody, and sends a body of size bytes and a FIN.
 // It returns when the proxy's kernel has acknowledged them.
-func (s proxySetup) abandonUpload(size int, beforeBody func()) {
+func (s proxySetup) abandonUpload(header string, size int, beforeBody func()) {
 	connection, err := net.Dial("tcp", s.httpAddress)
 	require.NoError(s.t, err)
 	defer connection.Close()
-	_, err = io.WriteString(connection, "PUT /photos/key HTTP/1.1\r\nHost: proxy\r\nTransfer-Encoding: chunked\r\n\r\n")
+	_, err = io.WriteString(connection, header)
 	require.NoError(s.t, err)
 	s.awaitEventLoop()
 	beforeBody()
@@ -101,44 +102,105 @@ func (s proxySetup) abandonUpload(size int, beforeBody func()) {
 	}))
 }
 
-// checkUploadIsDropped returns an error if listener receives a whole body on a connection that stays open.
-func checkUploadIsDropped(t *testing.T, listener net.Listener) error {
-	require.NoError(t, listener.(*net.TCPListener).SetDeadline(time.Now().Add(30*time.Second)))
-	connection, err := listener.Accept()
-	require.NoError(t, err)
-	defer connection.Close()
-	request, err := http.ReadRequest(bufio.NewReader(connection))
-	if err == nil {
-		_, err = io.Copy(io.Discard, request.Body)
+// relayConnections connects each connection of listener to c's gateway until that closes it. It returns when
+// nginx opens no further one.
+func (s proxySetup) relayConnections(listener net.Listener, c client) {
+	for timeout := harness.Timeout; ; timeout = 500 * time.Millisecond {
+		require.NoError(s.t, listener.(*net.TCPListener).SetDeadline(time.Now().Add(timeout)))
+		proxy, err := listener.Accept()
+		if timeout != harness.Timeout && errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+		require.NoError(s.t, err)
+		gateway, err := net.Dial("tcp", strings.TrimPrefix(c.endpoint, "http://"))
+		require.NoError(s.t, err)
+		go func() {
+			_, _ = io.Copy(gateway, proxy)
+			_ = gateway.(*net.TCPConn).CloseWrite()
+		}()
+		_, _ = io.Copy(proxy, gateway)
+		require.NoError(s.t, errors.Join(proxy.Close(), gateway.Close()))
+		s.awaitEventLoop()
 	}
-	if err == nil {
-		require.NoError(t, connection.SetReadDeadline(time.Now().Add(500*time.Millisecond)))
-		_, err = connection.Read(make([]byte, 1))
-	}
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return errors.New("nginx has forwarded an abandoned upload and keeps the gateway's connection open")
-	}
-	return nil
 }
 
-func TestKnownBugNginxDropsAnUploadAbandonedDuringALinkStall(t *testing.T) {
+// formatUploadHeader returns the header of a presigned, chunked PUT of the key "key".
+func (c client) formatUploadHeader() string {
+	return fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: %s\r\nTransfer-Encoding: chunked\r\n\r\n",
+		strings.TrimPrefix(c.presignURL("PUT", "key"), c.endpoint), strings.TrimPrefix(c.endpoint, "http://"))
+}
+
+func TestNginxDropsAnUploadAbandonedDuringALinkStall(t *testing.T) {
 	setup, listener := startNginxForListener(t)
-	setup.abandonUpload(250_000, func() {})
+	c := startEnvironment(t, 0).newClient(t, "http")
+	setup.abandonUpload(c.formatUploadHeader(), 250_000, func() {})
 	setup.awaitEventLoop()
-	knownbug.ExpectFailure(t, checkUploadIsDropped(t, listener))
+	setup.relayConnections(listener, c)
+	c.send("HEAD", "key", "").expectStatus(404)
 }
 
-func TestKnownBugNginxDropsAnUploadAbandonedDuringItsPause(t *testing.T) {
+func TestNginxDropsAnUploadAbandonedDuringItsPause(t *testing.T) {
 	setup, listener := startNginxForListener(t)
+	c := startEnvironment(t, 0).newClient(t, "http")
 	setup.awaitEventLoop()
 	text, err := os.ReadFile(filepath.Join(setup.directory, "nginx.pid"))
 	require.NoError(t, err)
 	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
 	require.NoError(t, err)
-	setup.abandonUpload(1000, func() {
+	setup.abandonUpload(c.formatUploadHeader(), 1000, func() {
 		require.NoError(t, unix.Kill(pid, unix.SIGSTOP))
 		require.NoError(t, unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED, nil))
 	})
 	require.NoError(t, unix.Kill(pid, unix.SIGCONT))
-	knownbug.ExpectFailure(t, checkUploadIsDropped(t, listener))
+	setup.relayConnections(listener, c)
+	c.send("HEAD", "key", "").expectStatus(404)
+}
+
+func TestNginxCommitsASlowUploadAfterAConcurrentWrite(t *testing.T) {
+	setup, listener := startNginxForListener(t)
+	c := startEnvironment(t, 0).newClient(t, "http")
+	connection, err := net.Dial("tcp", setup.httpAddress)
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = io.WriteString(connection, c.formatUploadHeader()+"2\r\nsl\r\n")
+	require.NoError(t, err)
+	var relay sync.WaitGroup
+	defer relay.Wait()
+	relay.Go(func() { setup.relayConnections(listener, c) })
+	time.Sleep(2 * metaclient.MaxUndetectedDelay)
+	c.putKeys("key")
+	_, err = io.WriteString(connection, "2\r\now\r\n0\r\n\r\n")
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	c.send("GET", "key", "").expectBody("slow").expectHeader("ETag", response.Header.Get("ETag"))
+}
+
+func TestNginxFailsAnUploadAfterItsSendTimeout(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	setup := startProxyForHandlers(t, "nginx", func(setup proxySetup) []string {
+		setup.gatewayAddresses = []string{listener.Addr().String(), listener.Addr().String()}
+		arguments := setup.configureNginx()
+		text, err := os.ReadFile(filepath.Join(setup.directory, "photostore.conf"))
+		require.NoError(t, err)
+		const directive = "proxy_send_timeout 15s;"
+		require.Contains(t, string(text), directive)
+		setup.writeFile("photostore.conf", strings.ReplaceAll(string(text), directive, "proxy_send_timeout 150ms;"))
+		return arguments
+	})
+	for _, framing := range []string{"Content-Length: 67108864\r\n", "Transfer-Encoding: chunked\r\n\r\n4000000"} {
+		connection, err := net.Dial("tcp", setup.httpAddress)
+		require.NoError(t, err)
+		// The deadline precedes nginx's default of 60 s.
+		require.NoError(t, connection.SetDeadline(time.Now().Add(30*time.Second)))
+		go fmt.Fprintf(connection, "PUT /photos/key HTTP/1.1\r\nHost: proxy\r\n%s\r\n%s", framing, make([]byte, 64<<20))
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusGatewayTimeout, response.StatusCode)
+		require.NoError(t, errors.Join(response.Body.Close(), connection.Close()))
+	}
 }

@@ -44,10 +44,14 @@ type connection struct {
 	// idleDeadlineSetAt is zero unless the socket's read deadline is the idle timeout.
 	idleDeadlineSetAt time.Time
 	response          response
+	// output takes the responses. It is socket, unless DivertResponse has replaced it.
+	output net.Conn
+	// finished is closed when serveRequests returns.
+	finished chan struct{}
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
-	c := &connection{server: server, socket: socket}
+	c := &connection{server: server, socket: socket, output: socket, finished: make(chan struct{})}
 	c.recorder = headerRecorder{source: socket, memory: &c.memory}
 	c.memory.account, _ = getTransport(socket).(MemoryAccount)
 	bufferSize := readBufferSize
@@ -63,6 +67,7 @@ func (c *connection) serveRequests() {
 	var padding [minStackUse]byte
 	defer runtime.KeepAlive(&padding)
 	defer c.socket.Close()
+	defer close(c.finished)
 	defer func() {
 		if value := recover(); value != nil && value != any(http.ErrAbortHandler) {
 			c.server.Logger.Error("request handler panicked", "panic", value, "stack", string(debug.Stack()))
@@ -156,6 +161,9 @@ func (c *connection) refuseRequest(status int, cause error) {
 }
 
 func (c *connection) lingerBeforeClose() {
+	if c.output != c.socket {
+		return
+	}
 	if socket, canHalfClose := c.socket.(interface{ CloseWrite() error }); !canHalfClose || socket.CloseWrite() != nil {
 		return
 	}

@@ -230,7 +230,7 @@ func (r *response) sendBody(data []byte) {
 
 func (r *response) sendBytes(data []byte) {
 	if r.err == nil && len(data) > 0 {
-		_, r.err = r.connection.socket.Write(data)
+		_, r.err = r.connection.output.Write(data)
 	}
 }
 

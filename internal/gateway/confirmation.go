@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/httpserver"
+)
+
+// nginx ignores a client's close that it learns of while it streams a body, and keeps the gateway's connection
+// open. It does check its client when it starts another upstream request. So an upload with confirmUploadHeader
+// ends only when nginx has confirmed it (invariant I6):
+//
+//  1. At the end of the body, the gateway answers with an internal redirect and a random token.
+//  2. nginx checks its client, and sends the token to the same gateway on a second connection.
+//  3. That connection replaces the first: it gets the response, and nginx closes it if the client leaves.
+//
+// deploy/nginx/photostore.conf has the other side.
+const (
+	confirmUploadHeader = "X-Photostore-Confirm-Upload"
+	tokenHeader         = "X-Photostore-Upload-Token" //nolint:gosec // This is a header's name.
+	confirmationPath    = "/-/confirm"
+	// confirmationTimeout is also how long an abandoned upload keeps its memory.
+	confirmationTimeout = 10 * time.Second
+
+	redirectPrefix = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Length: 0\r\n" +
+		"X-Accel-Redirect: @confirm_upload\r\n" + tokenHeader + ": "
+	unknownTokenResponse = `<?xml version="1.0" encoding="UTF-8"?>` + "\n<Error><Code>ServiceUnavailable</Code>" +
+		"<Message>The proxy confirmed the upload too late, or at another gateway.</Message></Error>"
+)
+
+var errUnconfirmed = model.Errorf(model.CodeUnavailable, "the proxy did not confirm that its client is connected")
+
+// pendingUpload is a request that waits for its confirmation.
+type pendingUpload struct {
+	writer    http.ResponseWriter
+	requester *requester
+	// confirmed is closed when writer and requester use the second connection.
+	confirmed chan struct{}
+}
+
+// confirmedBody returns io.EOF only after awaitConfirmation has succeeded.
+type confirmedBody struct {
+	io.ReadCloser
+	awaitConfirmation func() error
+}
+
+func (b confirmedBody) Read(data []byte) (int, error) {
+	count, err := b.ReadCloser.Read(data)
+	if err == io.EOF {
+		if err := b.awaitConfirmation(); err != nil {
+			return 0, err
+		}
+	}
+	return count, err
+}
+
+func (s *server) requireConfirmation(writer http.ResponseWriter, request *http.Request, socket *clientSocket) {
+	if request.Body != http.NoBody && request.Header[confirmUploadHeader] != nil {
+		await := sync.OnceValue(func() error { return s.awaitConfirmation(writer, socket) })
+		request.Body = confirmedBody{request.Body, await}
+	}
+}
+
+func (s *server) awaitConfirmation(writer http.ResponseWriter, socket *clientSocket) error {
+	// The listeners close after the drain delay, so a second connection may be refused.
+	if s.isDraining.Load() {
+		socket.requester.isUnconfirmed.Store(true)
+		return nil
+	}
+	socket.admission.Slot.BeginWait()
+	defer socket.admission.Slot.EndWait()
+	socket.readWait.beginWait(s.clock.getUptime())
+	defer func() { socket.readWait.endWait(s.clock.getUptime(), 0) }()
+
+	token, pending := rand.Text(), &pendingUpload{writer, socket.requester, make(chan struct{})}
+	socket.requester.watchedSocket.Store(nil)
+	s.pendingUploads.Store(token, pending)
+	if httpserver.SendFinalBytes(writer, redirectPrefix+token+"\r\n\r\n") == nil {
+		select {
+		case <-pending.confirmed:
+		case <-socket.closed:
+		case <-time.After(s.confirmationTimeout):
+		}
+	}
+	if s.pendingUploads.CompareAndDelete(token, pending) {
+		s.metrics.droppedMutations.Inc()
+		return errUnconfirmed
+	}
+	<-pending.confirmed
+	return nil
+}
+
+func isConfirmation(request *http.Request) bool {
+	return request.URL.Path == confirmationPath && request.Header[tokenHeader] != nil
+}
+
+// serveConfirmation keeps socket open until the upload has sent its response there.
+func (s *server) serveConfirmation(writer http.ResponseWriter, request *http.Request, socket *clientSocket) {
+	value, isPending := s.pendingUploads.LoadAndDelete(request.Header.Get(tokenHeader))
+	if !isPending {
+		writeUnavailable(writer, unknownTokenResponse)
+		return
+	}
+	socket.beginRequest(request)
+	defer func() { socket.endRequest(s.clock.getUptime()) }()
+	pending := value.(*pendingUpload)
+	pending.requester.watchedSocket.Store(socket)
+	finished := httpserver.DivertResponse(pending.writer, writer)
+	close(pending.confirmed)
+	<-finished
+	_ = socket.FlushSpool() // A failed write means that the client has left.
+	panic(http.ErrAbortHandler)
+}

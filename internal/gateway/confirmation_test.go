@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const unconfirmedUploadHeader = "PUT / HTTP/1.1\r\nHost: gateway\r\nContent-Length: 2\r\n" +
+	confirmUploadHeader + ": 1\r\n\r\n"
+
+// sendUnconfirmedUpload closes its connection as nginx does, and returns the text of the confirmation.
+func (s *testServer) sendUnconfirmedUpload(t *testing.T) string {
+	client := s.sendText(t, unconfirmedUploadHeader+"ab")
+	defer client.Close()
+	response, err := http.ReadResponse(bufio.NewReader(client), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	return "PUT " + confirmationPath + " HTTP/1.1\r\nHost: gateway\r\n" +
+		tokenHeader + ": " + response.Header.Get(tokenHeader) + "\r\n\r\n"
+}
+
+func TestConfirmationReplacesTheConnectionOfItsUpload(t *testing.T) {
+	requesters, release := make(chan *requester), make(chan struct{})
+	gateway := startServer(t, Config{MaxRequests: 1}, func(_ http.ResponseWriter, request *http.Request) {
+		_, err := io.Copy(io.Discard, request.Body)
+		assert.NoError(t, err)
+		requesters <- request.Context().Value(socketKey{}).(*clientSocket).requester
+		<-release
+	})
+	defer close(release)
+	// An upload that waits for its confirmation holds no slot.
+	for _, confirmation := range []string{gateway.sendUnconfirmedUpload(t), gateway.sendUnconfirmedUpload(t)} {
+		second := gateway.sendText(t, confirmation)
+		client := <-requesters
+		require.NotErrorIs(t, client.CheckConnected(), errClientGone)
+		status, _ := readResponse(t, gateway.sendText(t, confirmation))
+		require.Equal(t, http.StatusServiceUnavailable, status, "a token is valid once")
+		require.NoError(t, second.Close())
+		require.Eventually(t, func() bool { return errors.Is(client.CheckConnected(), errClientGone) },
+			waitTimeout, pollInterval)
+	}
+}
+
+func TestBodyDoesNotEndWithoutItsConfirmation(t *testing.T) {
+	readErrors := make(chan error, 2)
+	gateway := startServer(t, Config{}, func(_ http.ResponseWriter, request *http.Request) {
+		for range 2 {
+			_, err := io.Copy(io.Discard, request.Body)
+			readErrors <- err
+		}
+	}, func(s *server) { s.confirmationTimeout = time.Millisecond })
+	confirmation := gateway.sendUnconfirmedUpload(t)
+	require.ErrorIs(t, <-readErrors, errUnconfirmed)
+	require.ErrorIs(t, <-readErrors, errUnconfirmed)
+	status, _ := readResponse(t, gateway.sendText(t, confirmation))
+	require.Equal(t, http.StatusServiceUnavailable, status)
+}
+
+func TestDrainingGatewayCountsAnUnconfirmedBodyAsDelay(t *testing.T) {
+	gateway, delayStarts := startTimingServer(t, Config{})
+	gateway.isDraining.Store(true)
+	client := gateway.sendText(t, strings.Replace(unconfirmedUploadHeader, "\r\n", "\r\nExpect: 100-continue\r\n", 1))
+	status, _ := readResponse(t, client)
+	require.Equal(t, http.StatusContinue, status)
+	stalledAt := time.Now()
+	time.Sleep(100 * time.Millisecond)
+	_, err := io.WriteString(client, "ab")
+	require.NoError(t, err)
+	require.Less(t, (<-delayStarts).Sub(stalledAt), maxKernelTick)
+	status, _ = readResponse(t, client)
+	require.Equal(t, http.StatusOK, status)
+}
