@@ -8,6 +8,10 @@
 
 **Fix.** The index records when a restore is both finished and opened. A time between the backup and that end counts as the end, for every stage, and a `--versions-gone` from that span is ignored. A restore in progress is a holder.
 
-**Cost.** The check for such a time also waits for the deletes up to the end of the last restore. A delete that is repeated after that end, as `restore --open` allows, counts from its repetition.
+That still missed a delete that was repeated after the end, which the index cannot tell from a new one. For such a time the restore is therefore a holder unless `--versions-gone` follows the end,
+and every hidden version from before the end counts, whenever it was hidden.
 
-**Test.** `TestErasureCheckCountsFromTheEndOfARestore` in `test/salvage`, and `TestKnownBugErasureCheckMissesADeleteThatWasRepeatedAfterOpen`.
+**Cost.** The operator must give a time after the last repeated delete.
+
+**Tests.** `TestErasureCheckCountsFromTheEndOfARestore`, `TestErasureCheckFindsADeleteThatWasRepeatedAfterOpen` and
+`TestErasureCheckWithoutVersioningNeedsATimeAfterTheRepeatedDeletes` in `test/salvage`.

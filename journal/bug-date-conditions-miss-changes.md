@@ -16,7 +16,7 @@ names the version. Its own `Last-Modified` stays valid, so a client that has jus
 as modified. The index keeps the date of an object that is deleted within its second in a row that keys share, so that a new object of that key gets the flag too.
 The cost: for such an object, a client that sends the `Last-Modified` that it has just read gets no 304, and gets 412 for `If-Unmodified-Since`.
 
-The earlier of two such versions gets the flag when the removal of the later one makes it current. It lacks the flag if the later one was removed while noncurrent.
+The earlier of two such versions gets the flag when the later one is added, and so does a backdated version. Setting it only at a promotion missed a later version that was removed while noncurrent.
 A first version set that flag before format 4 too, and the members diverged in `TestRollingUpgradeKeepsEveryAnswerRight`.
 
 | Alternative | Why not |
@@ -25,4 +25,4 @@ A first version set that flag before format 4 too, and the members diverged in `
 | Do so only in the header, by at most a second | It would differ from the listing, and a third write in that second is missed again |
 
 **Tests.** `TestAPI/DateConditionSeesReturnOfOlderVersion`, `TestAPI/DateConditionSeesOverwriteWithinOneSecond`,
-`TestKnownBugDateConditionMissesARemovedNoncurrentVersionOfTheSameSecond`.
+`TestAPI/DateConditionSeesARemovedNoncurrentVersionOfTheSameSecond`, `TestAPI/DateConditionSeesARemovedVersionBehindADeleteMarker`.

@@ -10,10 +10,12 @@ A client that follows `NextVersionIdMarker` is not affected, because that marker
 **Fix.** If the key has versions but no null version, the request gets `400 InvalidArgument`, which names `NextVersionIdMarker`. If the key has no version left,
 the position does not matter, and the listing continues at the next key.
 
-**Cost.** A client that builds its own marker, and deletes the null version but not all others of that key, gets an error instead of duplicates.
+After a replacement, the client that listed the old null version and the one that listed the new one send the same request, and need different pages. From format 4 the index records
+that a key has lost a null version that was not its newest version. The request then gets the same error if its page would continue within that key.
 
-**Alternatives.** Continuing at the next key would omit the older versions. A stored position cannot tell which of several null versions the client has seen.
-For the same reason, the marker names the new null version after a replacement, and the page then has the versions that follow it, which the client may have seen.
-The request equals that of a client that has just listed the new one, and no other answer is right for that client.
+**Cost.** A client that builds its own marker gets an error instead of duplicates, and after such a replacement also if it has listed the new null version.
+Keys share 262,144 records, which never expire, so the error can reach another key whose null version has older versions.
 
-**Test.** `TestNullVersionMarkerRepeatsNoVersionAfterItsDelete` in `test/s3api`, and `TestKnownBugNullVersionMarkerRepeatsVersionsAfterItsReplacement`.
+**Alternatives.** Continuing at the next key would omit the older versions. A record for each key would keep the names of deleted keys.
+
+**Tests.** `null_marker_test.go` in `test/s3api`.

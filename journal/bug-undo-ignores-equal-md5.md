@@ -8,6 +8,6 @@
 
 **Fix.** The versions must share their blobs, as they do after an undo. Checksums would not suffice: a version may have none, or a CRC.
 
-**Cost.** An overwrite with identical bytes is now reverted too, and after a re-encryption an undo to another time can add the same version again. Neither changes any content.
+**Cost.** An overwrite with identical bytes is now reverted too, which changes no content.
 
 **Test.** `TestUndoRevertsAnOverwriteWithTheSameMD5` in `test/deletions`.

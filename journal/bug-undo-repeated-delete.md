@@ -6,9 +6,12 @@
 
 **Cause.** The repetition has a new time, and the first one was lost with the log.
 
-**Fix.** From format 4 a restore point records when the cluster was opened. If the undo's time lies between the backup and the restore, a delete or a change of tags or ACL
-from before the opening may be on either side of it. The undo leaves that key alone, and prints it as `unknown`.
+**Fix.** If the undo's time lies between a backup and its restore, every later delete or change of tags or ACL may repeat one from before that time.
+The undo leaves that key alone, prints it as `unknown`, and names the time of the restore.
 
-**Cost.** Such a key needs the operator also if its first delete followed the undo's time. A repetition after the opening looks like any client's request, and counts as one.
+**Cost.** A mistake that followed the restore needs an undo to a time after the restore. Such a time always exists.
 
-**Test.** `TestUndoKeepsADeleteThatWasRepeatedAfterARestore` in `test/salvage`, and `TestKnownBugUndoRevertsADeleteThatWasRepeatedAfterOpen`.
+**Failed attempt.** The first fix took only the changes before `open` for repetitions. A repetition after it leaves the same index and disks as a first delete, so the undo still revived the object.
+Its test required that guess for a first delete, and now requires `unknown`, and the object's return by an undo to a later time.
+
+**Tests.** `TestUndoKeepsADeleteThatWasRepeatedAfterARestore` and `TestUndoKeepsADeleteThatWasRepeatedAfterOpen` in `test/salvage`.

@@ -6,8 +6,10 @@
 
 **Cause.** A re-encryption gives separate blobs to versions that shared them.
 
-**Fix.** A version that an undo to the same time has added needs only the same digest.
+**Fix.** From format 4, a version that shares blobs records the version for which they were uploaded. A re-encryption keeps that ID, and the undo compares it.
 
-**Test.** `TestUndoIsIdempotentAcrossAReencryption` in `test/deletions`.
+**Cost.** Up to 9 bytes in such a manifest. A version that an undo added before format 4 has no such record, and after a re-encryption counts as an overwrite with identical bytes.
 
-**Still open.** An undo to another time adds a version with the same content: `TestKnownBugUndoAddsARedundantVersionAfterAReencryption`.
+**Failed attempt.** The first fix accepted an equal digest if an undo to the same time had added the version. An undo to another time still added one.
+
+**Tests.** `TestUndoIsIdempotentAcrossAReencryption` and `TestUndoAddsNoRedundantVersionAfterAReencryption` in `test/deletions`.

@@ -75,6 +75,10 @@ func formatUndoCounts(report *undo.Report) string {
 		counts[undo.ActionUndelete], counts[undo.ActionRevert], counts[undo.ActionHide], counts[undo.ActionSkip])
 	if count := counts[undo.ActionUnknown]; count > 0 {
 		text += fmt.Sprintf("; %d unchanged, because the index no longer shows their state of that time", count)
+		if !report.RestoredAt.IsZero() {
+			text += " (a restore has lost the deletes of that time; to undo later ones, give a time after " +
+				report.RestoredAt.Format(time.RFC3339Nano) + " and after the deletes that you repeated)"
+		}
 	}
 	if count := report.UnknownAttributesCount; count > 0 {
 		text += fmt.Sprintf("; %d returned with their last tags and ACL, because the former ones are unknown", count)

@@ -7,10 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/ops/undo"
-	"photostore/test/knownbug"
 )
 
-func TestKnownBugUndoAddsARedundantVersionAfterAReencryption(t *testing.T) {
+func TestUndoAddsNoRedundantVersionAfterAReencryption(t *testing.T) {
 	c := startSmallCluster(t)
 	photos := c.CreateVersionedBucket("photos")
 	content := photos.PutRandomObject("photo", 10)
@@ -26,5 +25,5 @@ func TestKnownBugUndoAddsARedundantVersionAfterAReencryption(t *testing.T) {
 		violation = fmt.Errorf("undo reverted %d keys that had the content of the target time, expected 0", revertCount)
 	}
 	photos.RequireObject("photo", content)
-	knownbug.ExpectFailure(t, violation)
+	require.NoError(t, violation)
 }

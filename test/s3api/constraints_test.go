@@ -12,8 +12,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"photostore/test/knownbug"
 )
 
 // listFalseConstraints returns conditions, ranges and checksums that no mutation of an existing object satisfies.
@@ -234,28 +232,38 @@ func (c client) TestDateConditionSeesOverwriteWithinOneSecond(t *testing.T) {
 	}
 }
 
-func TestKnownBugDateConditionMissesARemovedNoncurrentVersionOfTheSameSecond(t *testing.T) {
-	t.Parallel()
-	c := startEnvironment(t, 0).newClient(t, "http")
+func (c client) TestDateConditionSeesARemovedNoncurrentVersionOfTheSameSecond(t *testing.T) {
+	c.checkRemovedVersionOfTheSameSecond(t, false)
+}
+
+func (c client) TestDateConditionSeesARemovedVersionBehindADeleteMarker(t *testing.T) {
+	c.checkRemovedVersionOfTheSameSecond(t, true)
+}
+
+func (c client) checkRemovedVersionOfTheSameSecond(t *testing.T, hasDeleteMarker bool) {
 	c.enableVersioning()
 	var key string
 	var dates, versionIDs [2]string
+	var markerIDs []string
 	for attempt := 0; attempt == 0 || dates[0] != dates[1]; attempt++ {
 		require.Less(t, attempt, 1000, "no two writes had the same date")
 		key = fmt.Sprint("key-", attempt)
 		for index := range dates {
+			if hasDeleteMarker && index == 1 {
+				markerIDs = []string{c.send("DELETE", key, "").expectStatus(204).header.Get("x-amz-version-id")}
+			}
 			versionIDs[index] = c.send("PUT", key, fmt.Sprint(index)).expectStatus(200).header.Get("x-amz-version-id")
 			dates[index] = c.send("HEAD", key, "").expectStatus(200).header.Get("Last-Modified")
 		}
 	}
 	time.Sleep(time.Second) // The third version needs a later date.
 	newestID := c.send("PUT", key, "2").expectStatus(200).header.Get("x-amz-version-id")
-	for _, versionID := range []string{versionIDs[1], newestID} {
+	for _, versionID := range append(markerIDs, versionIDs[1], newestID) {
 		c.send("DELETE", key+"?versionId="+versionID, "").expectStatus(204)
 	}
 	c.send("GET", key, "").expectBody("0")
 	// The client has cached the body "1".
-	knownbug.ExpectFailure(t, checkStatus(c.send("GET", key, "", "If-Modified-Since: "+dates[1]), 200))
+	require.NoError(t, checkStatus(c.send("GET", key, "", "If-Modified-Since: "+dates[1]), 200))
 }
 
 // minio-go repeats the upload's checksum type with each part.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"photostore/test/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 // The client continues after the last version that it has received, instead of at NextVersionIdMarker.
@@ -29,7 +29,7 @@ func TestNullVersionMarkerRepeatsNoVersionAfterItsDelete(t *testing.T) {
 }
 
 // The marker names the new null version, which precedes the version that the client has received.
-func TestKnownBugNullVersionMarkerRepeatsVersionsAfterItsReplacement(t *testing.T) {
+func TestNullVersionMarkerRepeatsNoVersionAfterItsReplacement(t *testing.T) {
 	t.Parallel()
 	c := startEnvironment(t, 0).newClient(t, "http")
 	c.putKeys("key")
@@ -46,5 +46,29 @@ func TestKnownBugNullVersionMarkerRepeatsVersionsAfterItsReplacement(t *testing.
 	if slices.Contains(c.send("GET", nextPage, "").findTexts("Version/VersionId"), newer) {
 		violation = fmt.Errorf("the page after the null version repeats the version %q", newer)
 	}
-	knownbug.ExpectFailure(t, violation)
+	require.NoError(t, violation)
+	c.send("GET", nextPage, "").expectError(400, "InvalidArgument")
+}
+
+func TestNullVersionMarkerIsRefusedOnlyAfterItsPositionChanged(t *testing.T) {
+	t.Parallel()
+	c := startEnvironment(t, 0).newClient(t, "http")
+	putOlderVersion := func() string {
+		c.enableVersioning()
+		id := c.send("PUT", "key", "older").header.Get("x-amz-version-id")
+		c.send("PUT", "?versioning", "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>").
+			expectStatus(200)
+		return id
+	}
+	older := putOlderVersion()
+	c.putKeys("key")
+	c.send("DELETE", "key", "").expectStatus(204)
+	c.putKeys("key")
+	const nextPage = "?versions&key-marker=key&version-id-marker=null"
+	c.send("GET", nextPage, "").expectStatus(200).expectTexts("Version/VersionId", older)
+
+	putOlderVersion()
+	c.send("DELETE", "key?versionId=null", "").expectStatus(204)
+	c.putKeys("key")
+	c.send("GET", nextPage, "").expectError(400, "InvalidArgument")
 }

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"photostore/test/knownbug"
 )
 
 // checkDeleteRepeatedAfterOpen calls checkAt with a time that follows the delete of "photo", which must pass.
@@ -30,15 +28,15 @@ func checkDeleteRepeatedAfterOpen(t *testing.T, checkAt func(c *testCluster, tar
 	return checkAt(c, targetTime)
 }
 
-func TestKnownBugUndoRevertsADeleteThatWasRepeatedAfterOpen(t *testing.T) {
-	knownbug.ExpectFailure(t, checkDeleteRepeatedAfterOpen(t, func(c *testCluster, targetTime time.Time) error {
+func TestUndoKeepsADeleteThatWasRepeatedAfterOpen(t *testing.T) {
+	require.NoError(t, checkDeleteRepeatedAfterOpen(t, func(c *testCluster, targetTime time.Time) error {
 		c.Run("undo", "versioned", "--to", targetTime.Format(time.RFC3339Nano))
 		return c.checkStatus("photo", http.StatusNotFound)
 	}))
 }
 
-func TestKnownBugErasureCheckMissesADeleteThatWasRepeatedAfterOpen(t *testing.T) {
-	knownbug.ExpectFailure(t, checkDeleteRepeatedAfterOpen(t, func(c *testCluster, targetTime time.Time) error {
+func TestErasureCheckFindsADeleteThatWasRepeatedAfterOpen(t *testing.T) {
+	require.NoError(t, checkDeleteRepeatedAfterOpen(t, func(c *testCluster, targetTime time.Time) error {
 		require.Contains(t, listVersionKeys(t, c.photos), "photo")
 		holders := c.ListErasureHolders(targetTime, "--versions-gone=0s")
 		if !slices.Contains(holders, "bucket:versioned") {
@@ -46,4 +44,16 @@ func TestKnownBugErasureCheckMissesADeleteThatWasRepeatedAfterOpen(t *testing.T)
 		}
 		return nil
 	}))
+}
+
+func TestErasureCheckWithoutVersioningNeedsATimeAfterTheRepeatedDeletes(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	c.photos.PutRandomObject("photo", 100)
+	backup := c.takeBackup()
+	require.NoError(t, c.photos.DeleteObject(t.Context(), "photo"))
+	before := time.Now().Add(time.Millisecond)
+	c.runDrill(backup)
+	require.NoError(t, c.photos.DeleteObject(t.Context(), "photo"))
+	require.Contains(t, c.ListErasureHolders(before), "restore:")
+	require.NotContains(t, c.ListErasureHolders(time.Now()), "restore:")
 }

@@ -40,7 +40,8 @@ func TestUndoKeepsADeleteThatWasRepeatedAfterARestore(t *testing.T) {
 	requireUndoKeepsChanges := func() {
 		output := c.Run("undo", "versioned", "--to", target)
 		require.NoError(t, c.checkStatus("deleted", http.StatusNotFound))
-		require.Contains(t, output, "unknown\tversioned/deleted\nunknown\tversioned/private\n")
+		require.Contains(t, output, "unknown\tversioned/deleted\n")
+		require.Contains(t, output, "unknown\tversioned/private\n")
 	}
 	c.wipeMembers()
 	c.Run("restore", backup)
@@ -52,9 +53,13 @@ func TestUndoKeepsADeleteThatWasRepeatedAfterARestore(t *testing.T) {
 
 	c.Run("open")
 	c.WaitForReadiness("gateway-1")
-	markUndoTime()
+	openedAt := markUndoTime()
 	require.NoError(t, c.photos.DeleteObject(t.Context(), "mistake"))
 	requireUndoKeepsChanges()
+	require.Contains(t, c.Run("undo", "versioned", "--to", target), "unknown\tversioned/mistake\n")
+	require.NoError(t, c.checkStatus("mistake", http.StatusNotFound))
+	c.Run("undo", "versioned", "--to", openedAt)
+	require.NoError(t, c.checkStatus("deleted", http.StatusNotFound))
 	require.NoError(t, c.checkStatus("mistake", http.StatusOK))
 	require.Equal(t, http.StatusForbidden, c.getAnonymousStatus("versioned/private"))
 

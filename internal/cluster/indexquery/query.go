@@ -144,6 +144,8 @@ type ObjectPage struct {
 	Origins []model.VersionOrigin `cbor:"10,keyasint,omitempty"`
 	// TagReplacementTimes has ListedObject.TagsReplacedAt for each of Origins.
 	TagReplacementTimes []int64 `cbor:"160,keyasint,omitempty"`
+	// HasMovedNullVersion means that the page continues within a key whose null version may have had another position.
+	HasMovedNullVersion bool `cbor:"230,keyasint,omitempty"`
 }
 
 // ListUploadsQuery lists the multipart uploads in progress by key, oldest first.

@@ -15,8 +15,6 @@ type RestorePoint struct {
 	Time int64 `cbor:"5,keyasint,omitempty"`
 	// MutationTime is the timestamp of the last write or delete, but at most a minute after Time.
 	MutationTime int64 `cbor:"6,keyasint,omitempty"`
-	// OpenedAt is when the restored cluster was opened to all clients. It is stored from model.Format4.
-	OpenedAt int64 `cbor:"160,keyasint,omitempty"`
 	// ForkTime, unless zero, precedes the changes that a resolution has discarded. It needs model.Format4.
 	ForkTime int64 `cbor:"151,keyasint,omitempty"`
 }

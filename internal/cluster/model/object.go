@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"encoding/hex"
 	"strconv"
 )
@@ -58,7 +59,12 @@ type Object struct {
 	Origin VersionOrigin
 	// History is nil unless the tags or the ACL have changed in Format4.
 	History *AttributeHistory
+	// FirstVersion is zero unless the version got its blobs from another one in Format4. See GetFirstVersion.
+	FirstVersion VersionID
 }
+
+// GetFirstVersion returns the version for which the content was uploaded.
+func (o *Object) GetFirstVersion() VersionID { return cmp.Or(o.FirstVersion, o.Version) }
 
 // VersionOrigin records how a version became the newest, which the remaining versions of its key do not show
 // once one has been removed.

@@ -32,6 +32,7 @@ const (
 	flagPromoted
 	flagSharedDate
 	flagHistory
+	flagFirstVersion
 	flagLimit
 )
 
@@ -81,6 +82,9 @@ func (o *Object) AppendManifest(data []byte) []byte {
 	}
 	if flags&flagPromoted != 0 {
 		data = binary.AppendUvarint(data, uint64(o.PromotedAt))
+	}
+	if flags&flagFirstVersion != 0 {
+		data = binary.AppendUvarint(data, uint64(o.FirstVersion))
 	}
 	if flags&flagChecksum != 0 {
 		data = appendBytes(append(data, byte(o.Checksum.Algorithm)), o.Checksum.Value)
@@ -157,6 +161,7 @@ func (o *Object) computeFlags() (flags uint64) {
 	setFlag(flagSharedDate, o.SharesDate)
 	setFlag(flagPromoted, o.PromotedAt != 0)
 	setFlag(flagHistory, o.History != nil)
+	setFlag(flagFirstVersion, o.FirstVersion != 0)
 	return flags
 }
 
@@ -209,6 +214,9 @@ func (o *Object) DecodeManifest(key string, data []byte) error {
 	o.Checksum.IsComposite = flags&flagCompositeChecksum != 0
 	if flags&flagPromoted != 0 {
 		o.PromotedAt = int64(reader.readUvarint())
+	}
+	if flags&flagFirstVersion != 0 {
+		o.FirstVersion = VersionID(reader.readUvarint())
 	}
 	if flags&flagChecksum != 0 {
 		o.Checksum.Algorithm = ChecksumAlgorithm(reader.readFixed(1)[0])

@@ -204,6 +204,10 @@ func (h *Handler) listVersions(r *request) error {
 		return model.Errorf(model.CodeInvalidArgument, "version-id-marker=null names no position, because the "+
 			"key-marker has no null version; continue at the NextVersionIdMarker of the previous page")
 	}
+	if marker == "null" && page.HasMovedNullVersion {
+		return model.Errorf(model.CodeInvalidArgument, "version-id-marker=null is ambiguous, because the key-marker "+
+			"may have had an older null version; continue at the NextVersionIdMarker of the previous page")
+	}
 	document := l.startDocument("ListVersionsResult",
 		"Name", 2*len(page.Objects), page.CommonPrefixes, page.IsTruncated)
 	l.addKey(document, "KeyMarker", l.After)

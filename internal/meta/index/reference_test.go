@@ -66,6 +66,11 @@ func (r *reference) addVersion(object model.Object, now int64) indexcmd.CommandR
 	object.SharesDate = !object.IsDeleteMarker && r.writtenDates[object.Key] == now/1000
 	if !object.IsDeleteMarker {
 		r.writtenDates[object.Key] = now / 1000
+		for index, older := range r.versions[object.Key] {
+			if !older.IsDeleteMarker && older.ModifiedAt/1000 == now/1000 {
+				r.versions[object.Key][index].SharesDate = true
+			}
+		}
 	}
 	if object.IsNullVersion {
 		r.removeVersion(object.Key, model.NullVersion)

@@ -80,6 +80,9 @@ type checker struct {
 	index *metaclient.Client
 	// removedBefore is the time from which the stages after the first count.
 	removedBefore time.Time
+	// hasLostDeletes means that a restore has taken back the deletes before the given time. Any later delete may be
+	// the repetition of one.
+	hasLostDeletes bool
 }
 
 // Run fails only if the index or a backup directory cannot be read.

@@ -7,6 +7,7 @@ import (
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/ops/indexread"
 )
 
 // applyRestores precedes the stages. A restore takes back the changes after its backup, and they take effect again
@@ -35,12 +36,32 @@ func (c *checker) applyRestores(ctx context.Context) ([]Holder, error) {
 			"and its end is recorded only from format 4 on; upgrade every process"}}, nil
 	}
 	endedAt := time.UnixMilli(settings.RestoreEndedAt)
-	isMoved := c.Before.Before(endedAt) && followsBackup(c.Before)
-	if isMoved {
+	c.hasLostDeletes = c.Before.Before(endedAt) && followsBackup(c.Before)
+	if c.hasLostDeletes {
 		c.Before = endedAt
 	}
-	if c.VersionsGoneAt.Before(endedAt) && (isMoved || followsBackup(c.VersionsGoneAt)) {
+	if c.VersionsGoneAt.Before(endedAt) && (c.hasLostDeletes || followsBackup(c.VersionsGoneAt)) {
 		c.VersionsGoneAt = time.Time{}
 	}
+	if c.hasLostDeletes && c.VersionsGoneAt.IsZero() {
+		return []Holder{{Kind: KindRestore, Reason: "a restore has taken back the deletes before that time, and the " +
+			"index does not show when they were repeated; give a --before that follows " +
+			endedAt.UTC().Format(time.RFC3339Nano) + " and the last delete that you repeated"}}, nil
+	}
 	return nil, nil
+}
+
+// backdateRepeatedChanges dates each change that hid a version from before the end of a restore, or removed one of its
+// tags, at that version's own time. endedAt is in milliseconds since the Unix epoch.
+func backdateRepeatedChanges(history indexread.KeyHistory, endedAt int64) {
+	for index := range history {
+		version := &history[index]
+		if version.ModifiedAt >= endedAt {
+			continue
+		}
+		version.TagsReplacedAt = min(version.TagsReplacedAt, version.ModifiedAt)
+		if index > 0 {
+			history[index-1].Origin = model.VersionOrigin{} // countHeldVersions then ignores the successor's time.
+		}
+	}
 }

@@ -34,6 +34,9 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 		keyCount, heldCount, example := 0, 0, ""
 		err := indexread.WalkKeys(ctx, c.index, bucket.ID, c.Prefix, func(keys []indexread.KeyHistory) error {
 			for _, history := range keys {
+				if c.hasLostDeletes {
+					backdateRepeatedChanges(history, c.Before.UnixMilli())
+				}
 				if count := countHeldVersions(history, c.Before.UnixMilli(), holdsCopies); count > 0 {
 					heldCount, example = heldCount+count, cmp.Or(example, history[0].Key)
 				}

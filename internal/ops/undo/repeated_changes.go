@@ -2,31 +2,28 @@ package undo
 
 import (
 	"context"
-	"math"
 	"slices"
+	"time"
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/ops/indexread"
 )
 
-// readRepetitionEnd returns undoer.repetitionEnd.
-func (u *undoer) readRepetitionEnd(ctx context.Context) (repetitionEnd int64, err error) {
-	results, state, err := u.index.QueryAll(ctx, []indexquery.Query{{Restores: true}, {Settings: true}})
+// readRestoreTime returns Report.RestoredAt.
+func (u *undoer) readRestoreTime(ctx context.Context) (time.Time, error) {
+	result, state, err := indexread.RunQuery(ctx, u.index, indexquery.Query{Restores: true})
 	if err != nil {
-		return 0, err
+		return time.Time{}, err
 	}
-	points, targetTime := results[0].Restores.Points, u.Time.UnixMilli()
+	targetTime := u.Time.UnixMilli()
 	restoredAt := int64(state.Lineage) // A lineage is the time of its restore.
-	for index, point := range slices.Backward(points) {
+	for _, point := range slices.Backward(result.Restores.Points) {
 		if max(point.Time, point.MutationTime) <= targetTime && targetTime < restoredAt {
-			if index == len(points)-1 && results[1].Settings.IsClosed {
-				return math.MaxInt64, nil
-			}
-			repetitionEnd = max(repetitionEnd, point.OpenedAt)
+			return time.UnixMilli(restoredAt).UTC(), nil
 		}
 		restoredAt = int64(point.Lineage)
 	}
-	return repetitionEnd, nil
+	return time.Time{}, nil
 }
 
 // hasRepeatedDelete reports whether a delete marker after source, which may be nil, can stand for a delete
@@ -34,6 +31,6 @@ func (u *undoer) readRepetitionEnd(ctx context.Context) (repetitionEnd int64, er
 func (u *undoer) hasRepeatedDelete(history indexread.KeyHistory, source *indexquery.ListedObject) bool {
 	return source != nil && slices.ContainsFunc(history, func(version indexquery.ListedObject) bool {
 		return version.IsDeleteMarker && version.Version > source.Version && version.Origin.UndoTarget == 0 &&
-			version.ModifiedAt <= u.repetitionEnd
+			!u.report.RestoredAt.IsZero()
 	})
 }

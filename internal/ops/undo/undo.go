@@ -59,6 +59,9 @@ type Report struct {
 	// ReversalTime precedes every version that this or an earlier undo to the same time has added. It is zero if
 	// there is none.
 	ReversalTime time.Time `json:"reverse_with,omitzero"`
+	// RestoredAt is zero unless a restore at that time has lost the changes around Options.Time. Any later delete or
+	// change of attributes may then be the repetition of one that preceded Options.Time.
+	RestoredAt time.Time `json:"restored_at,omitzero"`
 }
 
 type undoer struct {
@@ -70,10 +73,7 @@ type undoer struct {
 	// startIndex precedes every change that a client made after the run began.
 	startIndex model.LogIndex
 	format     model.Format
-	// repetitionEnd is zero unless a restore has lost the changes around Time. A change up to repetitionEnd, in
-	// milliseconds since the Unix epoch, is then the operator's repetition of one that may have preceded Time.
-	repetitionEnd int64
-	report        Report
+	report     Report
 }
 
 // Run can be interrupted and repeated. It commits one page of keys at a time, which leaves most of the
@@ -97,7 +97,7 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 	}
 	u := &undoer{Options: options, index: index, bucket: bucket, lastVersion: model.VersionID(result.LastID)}
 	u.startIndex, u.format = state.Index, state.Format
-	if u.repetitionEnd, err = u.readRepetitionEnd(ctx); err != nil {
+	if u.report.RestoredAt, err = u.readRestoreTime(ctx); err != nil {
 		return nil, err
 	}
 	u.report.ActionCounts = map[Action]int64{ActionUndelete: 0, ActionRevert: 0, ActionHide: 0, ActionSkip: 0}
@@ -290,7 +290,7 @@ func (u *undoer) visitChanges(ctx context.Context, changes []*change, visit func
 		planned.losesPublicACL = u.bucket.CheckNewACL(expected.IsPublic) != nil
 		linked := expected
 		linked.IsPublic = linked.IsPublic && !planned.losesPublicACL
-		hasContent := exists && u.sharesContent(newest, source)
+		hasContent := exists && sharesContent(newest, source)
 		if hasContent && planned.hasUnknownAttributes {
 			planned.isSourceUncertain = true
 		}
@@ -308,7 +308,7 @@ func (u *undoer) selectAttributes(planned *change, source *model.Object) model.A
 	// The removed version that hid a promoted source may be the one of that time.
 	planned.isSourceUncertain = source.PromotedAt > u.Time.UnixMilli()
 	attributes, replacedAt, isKnown := source.FindAttributesAt(u.Time.UnixMilli())
-	if !isKnown || (replacedAt != 0 && replacedAt <= u.repetitionEnd) {
+	if !isKnown || (replacedAt != 0 && !u.report.RestoredAt.IsZero()) {
 		planned.hasUnknownAttributes = true
 		return source.Attributes
 	}
@@ -319,8 +319,8 @@ func (u *undoer) selectAttributes(planned *change, source *model.Object) model.A
 }
 
 // sharesContent compares the blobs, because different contents can have the same MD5 digest and the same CRC.
-// A version from an undo to u.Time had the blobs of source until a re-encryption gave each its own.
-func (u *undoer) sharesContent(newest, source *model.Object) bool {
+// Versions with the same first version shared their blobs until a re-encryption gave each its own.
+func sharesContent(newest, source *model.Object) bool {
 	return newest.MD5 == source.MD5 &&
-		(newest.Origin.UndoTarget == u.Time.UnixMilli() || slices.Equal(newest.Blobs, source.Blobs))
+		(newest.GetFirstVersion() == source.GetFirstVersion() || slices.Equal(newest.Blobs, source.Blobs))
 }

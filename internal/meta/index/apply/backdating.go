@@ -122,6 +122,10 @@ func (t *Transaction) backdateObject(command *indexcmd.PutObject) (result indexc
 	if object.IsNullVersion {
 		t.scheduleBlobDeletion(object.Blobs...)
 	} else {
+		if t.Format >= model.Format4 {
+			object.SharesDate = true // It has the time of its successor.
+			t.markSharedDate(key.ObjectKey, object.Version, object)
+		}
 		t.insertHistoryRow(key.ObjectKey, &rows.Version{Object: *object, WrittenIndex: successor.WrittenIndex})
 		// An expiry that was planned without this version could remove the delete marker above it.
 		t.recordKeyChange(key.ObjectKey)

@@ -140,12 +140,19 @@ func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.Co
 		t.releaseVersionBlobs(replaced.Blobs)
 		t.recordSealedTagRelease(key, replaced)
 		if !replaced.IsCurrent {
+			t.recordNullVersionRemoval(key, replaced)
 			t.deleteHistoryRow(key.ObjectKey, replaced)
 			t.recordRemovedDelete(key, replaced)
 		}
 	}
 	if key.current != nil && key.current != replaced {
-		t.insertHistoryRow(key.ObjectKey, key.current)
+		hidden := *key.current
+		hidden.SharesDate = hidden.SharesDate || (object.SharesDate && hasSameDate(&hidden.Object, object))
+		t.insertHistoryRow(key.ObjectKey, &hidden)
+	} else if key.current == nil && object.SharesDate {
+		if newest := t.findKeyVersion(key, model.LatestVersion); newest != nil {
+			t.markSharedDate(key.ObjectKey, newest.Version, object)
+		}
 	}
 	row := &rows.Version{Object: *object, WrittenIndex: t.batch.index}
 	t.batch.replacedIndexes[key.ObjectKey] = key.writtenIndex
@@ -257,6 +264,7 @@ func (t *Transaction) removeVersion(key keyState, row *rows.Version) {
 	t.releaseVersionBlobs(row.Blobs)
 	t.recordSealedTagRelease(key, row)
 	if !row.IsCurrent {
+		t.recordNullVersionRemoval(key, row)
 		t.deleteHistoryRow(key.ObjectKey, row)
 		if key.current != nil {
 			t.recordRemovedDelete(key, row)
@@ -276,8 +284,7 @@ func (t *Transaction) removeVersion(key keyState, row *rows.Version) {
 		next.PromotedAt = max(t.batch.time, row.ModifiedAt, row.PromotedAt)
 	}
 	if t.Format >= model.Format4 && key.current != nil {
-		next.SharesDate = next.SharesDate ||
-			next.ModifiedAt/millisecondsPerSecond == key.current.ModifiedAt/millisecondsPerSecond
+		next.SharesDate = next.SharesDate || hasSameDate(&next.Object, &key.current.Object)
 		t.recordHiddenDate(key)
 	}
 	t.replaceCurrentRow(key, next)

@@ -112,10 +112,6 @@ func (t *Transaction) updateClosure(command *indexcmd.UpdateSettings) {
 	}
 	if command.Open {
 		t.Settings.IsClosed, t.Settings.AdmittedAccessKey = false, ""
-		if count := len(t.RestorePoints); count > 0 && t.Format >= model.Format4 {
-			t.RestorePoints = slices.Clone(t.RestorePoints)
-			t.RestorePoints[count-1].OpenedAt = max(t.batch.time, t.ChangeTime)
-		}
 	}
 	t.ConfigVersion++
 }

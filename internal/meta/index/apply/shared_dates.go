@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
 )
@@ -11,10 +12,33 @@ func (t *Transaction) isDateShared(key keyState, object *model.Object) bool {
 	switch {
 	case t.Format < model.Format4 || object.IsDeleteMarker:
 		return false
-	case key.current != nil && key.current.ModifiedAt/millisecondsPerSecond == date:
+	case key.current != nil && hasSameDate(&key.current.Object, object):
 		return true
 	}
 	return date <= t.MaxHiddenDate && t.ReadHiddenDate(key.ObjectKey).MatchesKey(key.ObjectKey, date)
+}
+
+func hasSameDate(first, second *model.Object) bool {
+	return first.ModifiedAt/millisecondsPerSecond == second.ModifiedAt/millisecondsPerSecond
+}
+
+// markSharedDate sets SharesDate in the newest noncurrent object of target up to maxVersion, if that has the date of
+// added. It may become current again after added has been removed.
+func (t *Transaction) markSharedDate(target indexcmd.ObjectKey, maxVersion model.VersionID, added *model.Object) {
+	var older *rows.Version
+	end := rows.ComputePrefixEnd(rows.TableHistory.EncodeEscapedKey(target))
+	for _, value := range t.ScanRange(rows.EncodeHistoryKey(target, maxVersion), end) {
+		t.batch.work++
+		older = t.DecodeVersion(target.Key, value, rows.TableHistory)
+		if !older.IsDeleteMarker || !hasSameDate(&older.Object, added) {
+			break
+		}
+	}
+	t.chargeVersion(older)
+	if older != nil && !older.IsDeleteMarker && !older.SharesDate && hasSameDate(&older.Object, added) {
+		older.SharesDate = true
+		t.setRow(rows.EncodeHistoryKey(target, older.Version), older.Encode())
+	}
 }
 
 // recordHiddenDate precedes a delete of the current object of key, if it has one.

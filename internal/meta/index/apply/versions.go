@@ -56,6 +56,9 @@ func (t *Transaction) linkVersion(command *indexcmd.LinkVersion) (result indexcm
 	}
 	object := source.Object
 	object.Origin = origin
+	if t.Format >= model.Format4 {
+		object.FirstVersion = source.GetFirstVersion()
+	}
 	if command.Attributes != nil {
 		t.replaceAttributes(&object, *command.Attributes, source)
 	}
@@ -94,6 +97,16 @@ func (t *Transaction) recordRemovedDelete(key keyState, removed *rows.Version) {
 	}
 	if deletedAt > t.ReadRemovedDeleteTime(key.ObjectKey) {
 		t.setRow(rows.EncodeRemovedDeleteKey(key.ObjectKey), binary.AppendUvarint(nil, uint64(deletedAt)))
+	}
+}
+
+// recordNullVersionRemoval maintains rows.TableMovedNullVersion, and precedes the removal of a noncurrent version.
+func (t *Transaction) recordNullVersionRemoval(key keyState, removed *rows.Version) {
+	if t.Format < model.Format4 || !removed.IsNullVersion {
+		return
+	}
+	if newest := t.findKeyVersion(key, model.LatestVersion); newest != nil && newest.Version != removed.Version {
+		t.setRow(rows.EncodeMovedNullVersionKey(key.ObjectKey), []byte{1})
 	}
 }
 

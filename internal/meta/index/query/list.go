@@ -100,6 +100,8 @@ func (v *View) ListObjects(query *indexquery.ListObjectsQuery) (*indexquery.Obje
 	}
 	if query.AllVersions && bucket.Versioning != model.VersioningOff {
 		page.OvertakenUploads = v.listOvertakenUploads(bucket, query, page.Objects)
+		page.HasMovedNullVersion = len(page.Objects) > 0 && page.Objects[0].Key == listRange.After &&
+			v.HasMovedNullVersion(indexcmd.ObjectKey{Bucket: bucket.ID, Key: listRange.After})
 	}
 	return page, nil
 }

@@ -46,6 +46,8 @@ const (
 	TableHistory Table = 'v'
 	// TableNullVersion has the version ID of each null version that is in TableHistory.
 	TableNullVersion Table = 'n'
+	// TableMovedNullVersion has a row for each slot of a ChangeHash for which Reader.HasMovedNullVersion is true.
+	TableMovedNullVersion Table = 'q'
 	// TableRemovedDelete has the result of Reader.ReadRemovedDeleteTime for each slot of a ChangeHash.
 	TableRemovedDelete Table = 'm'
 	// TableHiddenDate has the result of Reader.ReadHiddenDate for each slot of a ChangeHash.
