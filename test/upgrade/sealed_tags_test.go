@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
@@ -33,6 +34,24 @@ func TestErasureCheckFindsATagRemovedBeforeFormat4(t *testing.T) {
 	require.NoError(t, err)
 	_, err = client.CopyObject(t.Context(), &s3.CopyObjectInput{
 		Bucket: new("rewritten"), Key: key, CopySource: new("rewritten/photo"), MetadataDirective: "REPLACE",
+	})
+	require.NoError(t, err)
+	unchanged := cluster.OpenBucket("unchanged", "gateway-1")
+	unchanged.PutRandomObject("empty", 0)
+	unchanged.PutRandomObject("large", 9<<20)
+	upload, err := client.CreateMultipartUpload(t.Context(),
+		&s3.CreateMultipartUploadInput{Bucket: &unchanged.Name, Key: new("multipart"), Tagging: new("sealed=1")})
+	require.NoError(t, err)
+	part, err := client.UploadPart(t.Context(), &s3.UploadPartInput{
+		Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
+		Body: strings.NewReader("content"),
+	})
+	require.NoError(t, err)
+	_, err = client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+		Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{
+			Parts: []types.CompletedPart{{ETag: part.ETag, PartNumber: new(int32(1))}},
+		},
 	})
 	require.NoError(t, err)
 	removedBefore := time.Now()

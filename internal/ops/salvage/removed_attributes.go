@@ -30,6 +30,11 @@ func FindRemovedAttributes(
 	reads.SetLimit(max(1, len(slices.Collect(placementMap.Nodes()))))
 	for position, version := range versions {
 		reads.Go(func() error {
+			// With an older map, each read would wait for a node that has been declared down since.
+			placementMap, err := index.RefreshMap(readCtx)
+			if err != nil {
+				return err
+			}
 			lastBlob := version.Blobs[len(version.Blobs)-1].ID
 			descriptor, err := readDescriptorFromHolders(readCtx, index, placementMap, keys, lastBlob)
 			if err != nil {
