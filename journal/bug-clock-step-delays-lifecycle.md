@@ -13,5 +13,4 @@ The maximum does not advance during that period, because the lead that a fast cl
 
 **Test.** `TestBackwardClockStepOfASingleMemberDelaysNoRule`.
 
-**Still open.** `init` sets the time for rules from one clock. If that was fast, the maximum stays in the future, and a later forward step up to it expires objects early:
-`TestKnownBugFastClockAtInitLetsAForwardStepExpireObjects`. If it was slow, the time gains only 10% on the uptime: `TestKnownBugSlowClockAtInitDelaysLifecycleRules`.
+A clock that was [wrong at `init`](bug-wrong-clock-at-init.md) needed a further fix.

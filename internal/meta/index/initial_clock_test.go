@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/test/knownbug"
 )
@@ -26,26 +27,52 @@ func newCorrectedClockFixture(t *testing.T, correction time.Duration) (*fixture,
 	return f, bucket
 }
 
-func TestKnownBugFastClockAtInitLetsAForwardStepExpireObjects(t *testing.T) {
+func TestForwardStepAfterAFastClockAtInitExpiresNoObject(t *testing.T) {
 	t.Parallel()
 	f, bucket := newCorrectedClockFixture(t, -300*day)
 	f.now = f.now.Add(40 * day)
 	f.requireCommit(f.buildPut(bucket, "other"))
 	f.runSingleMember(day, time.Hour)
-	var violation error
-	if f.countVersions(bucket, "photo") == 0 {
-		violation = errors.New("a rule with ExpirationDays 30 expired an object after 1 day")
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.Equal(t, 1, f.countVersions(bucket, "photo"))
+	f.runSingleMember(31*day, day/2)
+	require.Zero(t, f.countVersions(bucket, "photo"))
 }
 
-func TestKnownBugSlowClockAtInitDelaysLifecycleRules(t *testing.T) {
+func TestSlowClockAtInitDelaysNoExpirationByAge(t *testing.T) {
 	t.Parallel()
 	f, bucket := newCorrectedClockFixture(t, 300*day)
 	f.runSingleMember(60*day, day/2)
+	require.Zero(t, f.countVersions(bucket, "photo"))
+}
+
+func (f *fixture) setExpirationDate(bucket model.BucketID, date time.Time) {
+	f.requireCommit(indexcmd.Command{UpdateBucket: &indexcmd.UpdateBucket{
+		Bucket: bucket, SetLifecycle: true,
+		Lifecycle: []model.LifecycleRule{{IsEnabled: true, ExpirationDate: date.UnixMilli()}},
+	}})
+}
+
+func TestForwardStepAfterAFastClockAtInitPassesNoExpirationDate(t *testing.T) {
+	t.Parallel()
+	f, bucket := newCorrectedClockFixture(t, -300*day)
+	f.setExpirationDate(bucket, f.now.Add(30*day))
+	f.now = f.now.Add(40 * day)
+	f.requireCommit(f.buildPut(bucket, "other"))
+	f.runSingleMember(day, time.Hour)
+	require.Equal(t, 1, f.countVersions(bucket, "photo"))
+	f.runSingleMember(31*day, day/2)
+	require.Zero(t, f.countVersions(bucket, "photo"))
+}
+
+// The member cannot tell the correction from a step that makes a correct clock 300 days fast.
+func TestKnownBugSlowClockAtInitDelaysAnExpirationDate(t *testing.T) {
+	t.Parallel()
+	f, bucket := newCorrectedClockFixture(t, 300*day)
+	f.setExpirationDate(bucket, f.now.Add(30*day))
+	f.runSingleMember(60*day, day/2)
 	var violation error
 	if f.countVersions(bucket, "photo") != 0 {
-		violation = errors.New("a rule with ExpirationDays 30 has not expired an object after 60 days")
+		violation = errors.New("a rule has not expired an object 30 days after its ExpirationDate")
 	}
 	knownbug.ExpectFailure(t, violation)
 }

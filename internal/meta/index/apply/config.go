@@ -190,6 +190,9 @@ func (t *Transaction) updateBucket(command *indexcmd.UpdateBucket) error {
 	if err := t.validateBucket(&bucket); err != nil {
 		return err
 	}
+	if command.SetLifecycle {
+		t.limitMaxWallTime(bucket.Lifecycle)
+	}
 	if bucket.Versioning != previous.Versioning {
 		t.forbidBackdatingInBucket(bucket.ID)
 	}

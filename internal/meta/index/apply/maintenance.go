@@ -13,8 +13,6 @@ const (
 	// DeletionLogGenerations is how long a data node may be away and still catch up from the
 	// deletion log: two hours at the default grace period.
 	DeletionLogGenerations = 8 * model.GenerationsPerGrace
-	// singleClockGainDivisor bounds the rate at which a sole voter's wall time gains on its uptime.
-	singleClockGainDivisor = 10
 )
 
 func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
@@ -63,12 +61,17 @@ func (t *Transaction) advanceClock(step *indexcmd.Maintenance) {
 	t.recordPossibleFork(step.MayHaveForked)
 	elapsed := command.Uptime.Milliseconds() - t.Uptime.Milliseconds()
 	if step.HasSingleClock && t.Format >= model.Format4 {
+		if t.SingleClock == nil {
+			t.SingleClock = &rows.SingleClock{Time: t.WallTime, MaxTime: t.WallTime}
+		}
+		t.SingleClock = t.SingleClock.AddReading(command.WallTime, elapsed, t.GatewayTime)
 		previous := max(t.WallTime, t.MaxWallTime)
-		gain := min(max(0, t.GatewayTime-previous-elapsed), elapsed/singleClockGainDivisor)
+		gain := min(max(0, t.GatewayTime-previous-elapsed), elapsed/rows.SingleClockGainDivisor)
 		t.WallTime = min(command.WallTime, previous+elapsed+gain)
 		t.MaxWallTime = max(previous, t.WallTime)
 	} else {
 		t.WallTime, t.MaxWallTime = min(command.WallTime, max(t.WallTime+elapsed, t.GatewayTime)), 0
+		t.SingleClock = nil
 	}
 	if t.Format >= model.Format4 {
 		t.MinTimestamp = step.LatestWallTime
@@ -82,6 +85,15 @@ func (t *Transaction) advanceClock(step *indexcmd.Maintenance) {
 	}
 	if t.Uptime-t.GenerationStart >= t.GetGenerationInterval() {
 		t.startGeneration()
+	}
+}
+
+// limitMaxWallTime keeps a forward step of a sole voter's clock from passing a future date in rules.
+func (t *Transaction) limitMaxWallTime(rules []model.LifecycleRule) {
+	for _, rule := range rules {
+		if t.WallTime < rule.ExpirationDate && rule.ExpirationDate <= t.MaxWallTime {
+			t.MaxWallTime = t.WallTime
+		}
 	}
 }
 

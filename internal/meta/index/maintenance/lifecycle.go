@@ -22,7 +22,9 @@ type versionContext struct {
 	hasOlder             bool
 }
 
-func isVersionSelected(rule *model.LifecycleRule, object *model.Object, context versionContext, now int64) bool {
+func isVersionSelected(
+	rule *model.LifecycleRule, object *model.Object, context versionContext, header *rows.Header,
+) bool {
 	switch {
 	case !rule.MatchesObject(object):
 		return false
@@ -33,18 +35,20 @@ func isVersionSelected(rule *model.LifecycleRule, object *model.Object, context 
 			retainedCount = context.newerCount - 1
 		}
 		return retainedCount >= rule.NewerNoncurrentVersions &&
-			rows.HasAge(context.successorTime, rule.NoncurrentDays, now)
+			header.HasAge(context.successorTime, rule.NoncurrentDays)
 	case object.IsDeleteMarker:
 		return !context.hasOlder &&
-			(rule.ExpiresDeleteMarkers || rows.HasAge(object.ModifiedAt, rule.ExpirationDays, now))
+			(rule.ExpiresDeleteMarkers || header.HasAge(object.ModifiedAt, rule.ExpirationDays))
 	}
-	return rows.HasAge(object.ModifiedAt, rule.ExpirationDays, now) ||
-		(rule.ExpirationDate != 0 && now >= rule.ExpirationDate)
+	return header.HasAge(object.ModifiedAt, rule.ExpirationDays) ||
+		(rule.ExpirationDate != 0 && header.WallTime >= rule.ExpirationDate)
 }
 
-func isSelectedByAnyRule(rules []model.LifecycleRule, object *model.Object, context versionContext, now int64) bool {
+func isSelectedByAnyRule(
+	rules []model.LifecycleRule, object *model.Object, context versionContext, header *rows.Header,
+) bool {
 	for i := range rules {
-		if strings.HasPrefix(object.Key, rules[i].Prefix) && isVersionSelected(&rules[i], object, context, now) {
+		if strings.HasPrefix(object.Key, rules[i].Prefix) && isVersionSelected(&rules[i], object, context, header) {
 			return true
 		}
 	}
@@ -53,13 +57,13 @@ func isSelectedByAnyRule(rules []model.LifecycleRule, object *model.Object, cont
 
 // findExpiredAttributes returns ReplacedAt of the newest former attributes of object that have been noncurrent for
 // as long as a rule allows, or zero.
-func findExpiredAttributes(rules []model.LifecycleRule, object *model.Object, now int64) int64 {
+func findExpiredAttributes(rules []model.LifecycleRule, object *model.Object, header *rows.Header) int64 {
 	if object.History == nil {
 		return 0
 	}
 	for _, former := range slices.Backward(object.History.Former) {
 		if slices.ContainsFunc(rules, func(rule model.LifecycleRule) bool {
-			return rule.MatchesObject(object) && rows.HasAge(former.ReplacedAt, rule.NoncurrentDays, now)
+			return rule.MatchesObject(object) && header.HasAge(former.ReplacedAt, rule.NoncurrentDays)
 		}) {
 			return former.ReplacedAt
 		}
@@ -188,13 +192,13 @@ func (s *lifecycleScan) scanBucket(
 		context := position.context
 		context.hasOlder = cursor.IsValid() && cursor.GetKey() == row.Key
 		target := indexcmd.ObjectKey{Bucket: bucket.ID, Key: row.Key}
-		if isSelectedByAnyRule(bucket.Lifecycle, &row.Object, context, v.WallTime) {
+		if isSelectedByAnyRule(bucket.Lifecycle, &row.Object, context, &v.Header) {
 			expiry := &indexcmd.ExpireVersion{Target: target, KnownIndex: position.knownIndex}
 			if !row.IsCurrent {
 				expiry.Version, position.expiredVersion = row.Version, row.Version
 			}
 			*steps = append(*steps, &indexcmd.Maintenance{ExpireVersion: expiry})
-		} else if until := findExpiredAttributes(bucket.Lifecycle, &row.Object, v.WallTime); until != 0 {
+		} else if until := findExpiredAttributes(bucket.Lifecycle, &row.Object, &v.Header); until != 0 {
 			expiry := &indexcmd.ExpireAttributes{Target: target, Version: row.Version, ReplacedUntil: until}
 			*steps = append(*steps, &indexcmd.Maintenance{ExpireAttributes: expiry})
 		}

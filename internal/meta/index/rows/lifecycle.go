@@ -7,16 +7,20 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// HasAge reports whether something from time start is dayCount days old at time now.
+// HasAge reports whether something from time start is dayCount days old.
 // A dayCount of zero selects nothing.
-func HasAge(start int64, dayCount int, now int64) bool {
+func (h *Header) HasAge(start int64, dayCount int) bool {
+	now := h.WallTime
+	if h.SingleClock != nil {
+		now = h.SingleClock.getReferenceTime(start)
+	}
 	return dayCount > 0 && now >= model.ComputeExpiryTime(start, dayCount)
 }
 
-func isUploadSelected(rules []model.LifecycleRule, upload *model.Upload, now int64) bool {
+func isUploadSelected(rules []model.LifecycleRule, upload *model.Upload, header *Header) bool {
 	return slices.ContainsFunc(rules, func(rule model.LifecycleRule) bool {
 		return rule.IsEnabled && strings.HasPrefix(upload.Key, rule.Prefix) &&
-			HasAge(upload.CreatedAt, rule.AbortUploadDays, now)
+			header.HasAge(upload.CreatedAt, rule.AbortUploadDays)
 	})
 }
 

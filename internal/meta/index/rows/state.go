@@ -77,7 +77,10 @@ type Header struct {
 	// MaxHiddenDate bounds the values in TableHiddenDate.
 	MaxHiddenDate int64 `cbor:"152,keyasint,omitempty"`
 	// MaxWallTime is the highest WallTime since the group has had one voter, or zero if it has several.
+	// A new lifecycle rule with a date between the two resets it.
 	MaxWallTime int64 `cbor:"153,keyasint,omitempty"`
+	// SingleClock replaces WallTime for the ages in lifecycle rules. It is nil if the group has several voters.
+	SingleClock *SingleClock `cbor:"211,keyasint,omitempty"`
 	// ForkTime, unless zero, is the LeaderTime before the first term in which the log may have forked.
 	ForkTime int64 `cbor:"151,keyasint,omitempty"`
 }

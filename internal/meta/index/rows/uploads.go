@@ -94,5 +94,5 @@ func (s *State) IsUploadExpired(upload *Upload) bool {
 		return idleTime > CompletedUploadRetention
 	}
 	return idleTime > cmp.Or(s.Settings.UploadExpiry, model.DefaultUploadExpiry) ||
-		isUploadSelected(bucket.Lifecycle, &upload.Upload, s.WallTime)
+		isUploadSelected(bucket.Lifecycle, &upload.Upload, &s.Header)
 }

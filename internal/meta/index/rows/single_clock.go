@@ -1,0 +1,91 @@
+package rows
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// SingleClockGainDivisor bounds the rate at which a sole voter's time for lifecycle rules gains on its uptime.
+	SingleClockGainDivisor = 10
+	maxAgeLimitCount       = 8
+	// maxGatewayClockLead is how far an AgeLimit covers timestamps beyond the voter's clock.
+	maxGatewayClockLead = 24 * time.Hour
+	// gatewayTimeTolerance is how far an AgeLimit may gain beyond Header.GatewayTime, which trails the present.
+	gatewayTimeTolerance = time.Minute
+)
+
+// SingleClock measures ages by the clock of a sole voter. A forward step of that clock may be a stop, a correction or
+// an error, so it does not add to the age of the earlier timestamps. Later timestamps are not affected by it.
+// All times are in milliseconds since the Unix epoch. A value is immutable.
+type SingleClock struct {
+	// Time is the last reading, StepTime the first after the last step, and MaxTime the highest of all.
+	Time     int64 `cbor:"1,keyasint,omitempty"`
+	StepTime int64 `cbor:"2,keyasint,omitempty"`
+	MaxTime  int64 `cbor:"3,keyasint,omitempty"`
+	// Limits has at most maxAgeLimitCount elements.
+	Limits []AgeLimit `cbor:"4,keyasint,omitempty"`
+}
+
+// AgeLimit bounds the time at which the age of the timestamps from Start to before End is measured.
+type AgeLimit struct {
+	Start int64 `cbor:"1,keyasint,omitempty"`
+	End   int64 `cbor:"2,keyasint,omitempty"`
+	Time  int64 `cbor:"3,keyasint,omitempty"`
+}
+
+// AddReading returns the clock after elapsed milliseconds of uptime. gatewayTime is Header.GatewayTime.
+func (c *SingleClock) AddReading(reading, elapsed, gatewayTime int64) *SingleClock {
+	advanceTime := func(previous int64) int64 {
+		lag := min(reading, gatewayTime+gatewayTimeTolerance.Milliseconds()) - previous - elapsed
+		return previous + elapsed + min(max(0, lag), elapsed/SingleClockGainDivisor)
+	}
+	next := &SingleClock{Time: reading, StepTime: reading, MaxTime: max(c.MaxTime, reading)}
+	limits := slices.Clone(c.Limits)
+	sinceStep := AgeLimit{Start: c.StepTime, End: c.Time + maxGatewayClockLead.Milliseconds(), Time: c.Time}
+	switch {
+	case reading > advanceTime(c.Time):
+		sinceStep.End = min(sinceStep.End, reading)
+		// The timestamps without a limit have already been measured at MaxTime.
+		limits = append(limits, sinceStep, AgeLimit{End: reading, Time: c.MaxTime})
+	case reading < c.Time:
+		limits = append(limits, sinceStep)
+	default:
+		next.StepTime = c.StepTime
+	}
+	for _, limit := range limits {
+		if limit.Time = advanceTime(limit.Time); limit.Time < next.MaxTime {
+			next.Limits = append(next.Limits, limit)
+		}
+	}
+	for len(next.Limits) > maxAgeLimitCount {
+		next.Limits = mergeClosestLimits(next.Limits)
+	}
+	return next
+}
+
+// mergeClosestLimits replaces the two limits whose times differ least by one that is as strict as both.
+func mergeClosestLimits(limits []AgeLimit) []AgeLimit {
+	slices.SortStableFunc(limits, func(a, b AgeLimit) int { return cmp.Compare(a.Time, b.Time) })
+	closest := 0
+	for index := range len(limits) - 1 {
+		if limits[index+1].Time-limits[index].Time < limits[closest+1].Time-limits[closest].Time {
+			closest = index
+		}
+	}
+	first, second := limits[closest], limits[closest+1]
+	return slices.Replace(limits, closest, closest+2,
+		AgeLimit{Start: min(first.Start, second.Start), End: max(first.End, second.End), Time: first.Time})
+}
+
+// getReferenceTime returns the time at which the age of timestamp is measured.
+func (c *SingleClock) getReferenceTime(timestamp int64) int64 {
+	now := c.Time
+	for _, limit := range c.Limits {
+		if limit.Start <= timestamp && timestamp < limit.End {
+			now = min(now, limit.Time)
+		}
+	}
+	return now
+}
