@@ -12,8 +12,11 @@ monotonic time since. The time by which lifecycle rules delete uses only present
 
 **Cost.** Each follower makes one small call to each member every second.
 
-**What remains.** A group of two voters, or a leader that started after the third member had stopped, has two readings, and takes the later one.
-The gateway's clock cannot decide: it agrees with the earlier reading both if the other member is fast, and if it shares a slow host with a member.
-Believing it in the second case lets lifecycle rules destroy new objects, whereas `undo` destroys nothing.
+**Without that reading,** in a group of two voters or after the leader's restart, the later clock still won. If the voters' bounds differ by over a second, the leader now reads one
+data node on each of up to seven hosts, and a majority of at least two hosts decides. That can delay the first write of such a term by 0.5 s.
 
-**Test.** `TestLastReadingOfAStoppedMemberDecidesBetweenTwoClocks`. `TestKnownBugFastClockWinsWithoutAThirdReading` shows what remains.
+**What remains.** Without two such hosts the leader takes the later reading, and no fix is possible. Of two hosts whose clocks differ, either one is fast or the other is slow, and
+the readings are the same. Believing the earlier one in the second case lets lifecycle rules destroy new objects, whereas `undo` destroys nothing.
+A gateway has no host label, so it may share either clock.
+
+**Tests.** `TestLastReadingOfAStoppedMemberDecidesBetweenTwoClocks`, `TestDataHostsDecideBetweenTwoVotersClocks`. `TestKnownBugFastClockWinsWithoutAThirdReading` shows what remains.

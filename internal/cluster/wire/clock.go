@@ -1,12 +1,24 @@
 package wire
 
-import "photostore/internal/cluster/rpc"
+import (
+	"context"
+	"time"
 
-// MethodReadClock is answered by any member from release 0.4.0 on.
+	"photostore/internal/cluster/rpc"
+)
+
+// MethodReadClock is answered by any member or data node from release 0.4.0 on.
 var MethodReadClock = rpc.Method[rpc.Empty, ClockReading]{Name: "member.clock"}
 
-// ClockReading is a member's wall clock.
+// ClockReading is a node's wall clock.
 type ClockReading struct {
 	// Time is in milliseconds since the Unix epoch.
 	Time int64 `cbor:"1,keyasint"`
+}
+
+// RegisterClockHandler serves MethodReadClock.
+func RegisterClockHandler(server *rpc.Server) {
+	MethodReadClock.Handle(server, func(context.Context, *rpc.Empty) (*ClockReading, error) {
+		return &ClockReading{Time: time.Now().UnixMilli()}, nil
+	})
 }

@@ -192,6 +192,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodEraseGarbage.Handle(server, n.handleEraseGarbage)
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)
 	wire.MethodGetStartID.Handle(server, n.handleGetStartID)
+	wire.RegisterClockHandler(server)
 	n.registerWitnessHandler(server)
 	registerAuditHandlers(server, n.store)
 	server.SetReceiveBudget(n.memory.getArrivalBytes())

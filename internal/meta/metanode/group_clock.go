@@ -63,10 +63,6 @@ func needsClockAdvance(request *wire.CommitRequest, indexTime, now time.Time) bo
 	return request.Timing != nil && len(request.Timing.Arrivals) > 0 && now.Sub(indexTime) > maxIndexTimeLag
 }
 
-func handleReadClock(context.Context, *rpc.Empty) (*wire.ClockReading, error) {
-	return &wire.ClockReading{Time: time.Now().UnixMilli()}, nil
-}
-
 func (n *leaderTerm) runClockPolls(ctx context.Context) {
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		if n.pollClocks(ctx); n.clock.Load() == nil {
@@ -77,8 +73,8 @@ func (n *leaderTerm) runClockPolls(ctx context.Context) {
 }
 
 // pollClocks keeps the previous clock if no majority answers.
-func (n *leaderTerm) pollClocks(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, clockPollTimeout)
+func (n *leaderTerm) pollClocks(termCtx context.Context) {
+	ctx, cancel := context.WithTimeout(termCtx, clockPollTimeout)
 	defer cancel()
 	voters := slices.DeleteFunc(n.group.ListMembers(),
 		func(member statusapi.MetaNodeStatus) bool { return member.Role == "learner" })
@@ -106,6 +102,10 @@ func (n *leaderTerm) pollClocks(ctx context.Context) {
 	calls.Wait()
 	if clock := newGroupClock(startedAt, readings, len(voters)); clock != nil {
 		clock.limitLatest(n.clocks.estimateReadings(startedAt, addresses...), len(voters))
+		clock.limitLatestByDataHosts(termCtx, n.index.GetMap(),
+			func(ctx context.Context, address string) (*wire.ClockReading, error) {
+				return wire.MethodReadClock.Call(ctx, n.client.GetTransport(), address, &rpc.Empty{})
+			})
 		n.clock.Store(clock)
 	}
 }

@@ -60,6 +60,7 @@ func TestLastReadingOfAStoppedMemberDecidesBetweenTwoClocks(t *testing.T) {
 }
 
 // The leader has no third reading, because the group has two voters, or the third stopped before the leader started.
+// No majority of at least two data hosts decides either.
 func TestKnownBugFastClockWinsWithoutAThirdReading(t *testing.T) {
 	for _, voterCount := range []int{2, 3} {
 		t.Run(fmt.Sprint(voterCount, " voters"), func(t *testing.T) {

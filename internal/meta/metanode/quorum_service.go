@@ -16,7 +16,7 @@ import (
 // registerQuorumReadHandler answers a probe, and lookups of cached rows, on the connection's goroutine.
 // Any other request starts again on a worker. It also answers the leader's poll of the clocks.
 func (n *node) registerQuorumReadHandler(server *rpc.Server) {
-	wire.MethodReadClock.Handle(server, handleReadClock)
+	wire.RegisterClockHandler(server)
 	var clients quorumread.ClientCounter
 	answer := func(request *quorumread.Request, lookUp replica.LookupFunc) (*quorumread.Response, error) {
 		// Raft keeps every commit in the log of a member that has run since a confirmed term.
