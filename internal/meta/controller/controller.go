@@ -35,6 +35,8 @@ type View struct {
 	Settings model.Settings
 	// ReadUsage copies the current digest of every partition.
 	ReadUsage func() []model.Digest
+	// ClockOffset is the median of the members' clocks minus the leader's.
+	ClockOffset time.Duration
 }
 
 // Controller is the decision logic for one term of leadership. It starts no goroutine, reads no

@@ -40,10 +40,12 @@ func DescribeMirrors(now time.Time, reports []model.MirrorReport) []statusapi.Mi
 }
 
 // RegisterMirrorMetrics exports the worst value of any mirror, or zero if there is none.
-func RegisterMirrorMetrics(registry prometheus.Registerer, listReports func() []model.MirrorReport) {
+func RegisterMirrorMetrics(
+	registry prometheus.Registerer, readTime func() time.Time, listReports func() []model.MirrorReport,
+) {
 	register := func(name, help string, measure func(statusapi.MirrorStatus) float64) {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() (worst float64) {
-			for _, mirror := range DescribeMirrors(time.Now(), listReports()) {
+			for _, mirror := range DescribeMirrors(readTime(), listReports()) {
 				worst = max(worst, measure(mirror))
 			}
 			return worst

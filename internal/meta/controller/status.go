@@ -60,7 +60,8 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 	}
 	status.Movement = c.describeMovement(c.classifyMovement(fleet, settings, usage, isEven), fleet, usage)
 	status.IsSettled = status.Movement.State == "settled"
-	status.Space, status.Backup = measureSpace(s.placementMap, fleet), describeBackup(now, settings)
+	status.Space = measureSpace(s.placementMap, fleet)
+	status.Backup = describeBackup(now.Add(view.ClockOffset), settings)
 	return status
 }
 

@@ -63,6 +63,16 @@ func TestRemainingBytesFallWhileAVnodeIsCopied(t *testing.T) {
 	require.EqualValues(t, vnodeCount/4*bytesPerVnode-1000, f.getStatus().Movement.RemainingBytes)
 }
 
+func TestBackupAgeFollowsTheMembersClocks(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 3))
+	f.runStep()
+	for _, offset := range []time.Duration{-20 * time.Hour, 20 * time.Hour} {
+		f.view.ClockOffset, f.view.Settings.LastBackupAt = offset, f.now.Add(offset-time.Hour).UnixMilli()
+		require.EqualValues(t, time.Hour.Seconds(), f.getStatus().Backup.AgeSeconds)
+	}
+}
+
 func TestMissingOrOldBackupIsNamed(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 3))

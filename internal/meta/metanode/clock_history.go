@@ -2,6 +2,7 @@ package metanode
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,6 +39,23 @@ func (h *clockHistory) estimateReadings(instant time.Time, addresses ...string) 
 		}
 	}
 	return readings
+}
+
+// estimateOffset returns the median of the known clocks among addresses, minus now. The local clock decides between
+// the two middle values of an even count.
+func (h *clockHistory) estimateOffset(now time.Time, addresses ...string) time.Duration {
+	readings := h.estimateReadings(now, addresses...)
+	if len(readings)%2 == 0 {
+		readings = append(readings, now.UnixMilli())
+	}
+	slices.Sort(readings)
+	return time.Duration(readings[len(readings)/2]-now.UnixMilli()) * time.Millisecond
+}
+
+// readMemberTime returns the time by which the index has dated the reports of backups and mirrors.
+func (n *node) readMemberTime() time.Time {
+	now := time.Now()
+	return now.Add(n.clocks.estimateOffset(now, n.group.GetStatus().Members...))
 }
 
 // runFollowerClockPolls keeps the history for the election that follows the leader's stop.

@@ -77,7 +77,7 @@ func (n *node) buildStatus(ctx context.Context, runner *controller.Runner, _ *rp
 	status.Leader = n.group.GetStatus().LeaderName
 	status.MetaNodes = n.group.ListMembers()
 	status.Gateways = n.gateways.listGateways(time.Now(), n.index.ListGateways())
-	status.Mirrors = controller.DescribeMirrors(time.Now(), n.index.ListMirrors())
+	status.Mirrors = controller.DescribeMirrors(n.readMemberTime(), n.index.ListMirrors())
 	controller.Summarize(status)
 	return status, nil
 }
@@ -95,7 +95,7 @@ func (n *node) assessStop(
 func (n *node) GetView() controller.View {
 	return controller.View{
 		State: n.addGroupStatus(n.index.GetState()), Map: n.index.GetMap(), Settings: n.index.GetSettings(),
-		ReadUsage: n.index.ListDigests,
+		ReadUsage: n.index.ListDigests, ClockOffset: time.Until(n.readMemberTime()),
 	}
 }
 

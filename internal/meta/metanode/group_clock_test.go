@@ -59,6 +59,17 @@ func TestLastReadingOfAStoppedMemberDecidesBetweenTwoClocks(t *testing.T) {
 	}
 }
 
+func TestClockOffsetCorrectsOnlyAnOutvotedLeader(t *testing.T) {
+	now := time.Now()
+	var history clockHistory
+	for address, offset := range map[string]time.Duration{"leader": 0, "second": -time.Hour, "third": -time.Hour} {
+		history.samples.Store(address, clockSample{now.Add(offset).UnixMilli(), now})
+	}
+	require.Equal(t, -time.Hour, history.estimateOffset(now, "leader", "second", "third"))
+	require.Zero(t, history.estimateOffset(now, "leader", "second"))
+	require.Zero(t, history.estimateOffset(now, "unknown"))
+}
+
 // The leader has no third reading, because the group has two voters, or the third stopped before the leader started.
 // No majority of at least two data hosts decides either.
 func TestKnownBugFastClockWinsWithoutAThirdReading(t *testing.T) {

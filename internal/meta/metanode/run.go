@@ -156,7 +156,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.registerIndexHandlers(server)
 	n.registerQuorumReadHandler(server)
 	n.registerControllerHandlers(server)
-	controller.RegisterMirrorMetrics(config.Metrics, n.index.ListMirrors)
+	controller.RegisterMirrorMetrics(config.Metrics, n.readMemberTime, n.index.ListMirrors)
 	config.Metrics.MustRegister(controller.NewCollector(n.controller.Load))
 	config.SetReadinessCheck(n.group.CheckReady)
 
