@@ -45,6 +45,10 @@ A failing `/readyz` would block every deployment that starts its data nodes afte
 Every running process then has the state that it would have with intact disks and those nodes dead, so no rule can refuse the first case and serve the second.
 Refusing all writes while only one domain is up would break P6.
 
+**Failed attempt.** The other way out is to acknowledge nothing with fewer than N witnesses. That was built, and refused the deletes of both tests below. But with one of three data nodes
+down, deletes got 503 although they were committed, and `TestDeleteWhileAReplicaIsDownHoldsThroughRestarts` failed. A single failed disk must cause no error, whereas this loss
+takes a rollback of a metadata majority and the failure of every witness. The change would not cover one domain, or a witness that joined in the lost entries, either. It was dropped.
+
 **Test.** `TestRolledBackGroupRefusesWhileAllWitnessesAreDown`, `TestOperatorConfirmsAGroupWhoseWitnessesStayDown`, `TestWitnessRoundWaitsForASecondRack`,
 `TestRestartedGroupWaitsOnlyBeyondItsFaultTolerance`. `TestKnownBugRollbackIsUnnoticedIfOnlyUninformedNodesReturn` and
 `TestKnownBugRollbackIsUnnoticedIfBothWitnessesStayDown` show what remains.

@@ -233,6 +233,13 @@ func TestAdminCommandIsNotAcknowledgedWithoutWitness(t *testing.T) {
 	cluster.Run("key", "create", "witnessed", "--read", "*")
 }
 
+func TestCollectionIsTurnedOffWhileAllDataNodesAreDown(t *testing.T) {
+	cluster := startForkCluster(t, 1)
+	cluster.Kill(cluster.ListNames(harness.RoleData)...)
+	cluster.Run("collection", "off")
+	require.Regexp(t, `"collection_enabled":\s*false`, cluster.Run("status", "--json"))
+}
+
 // A gateway that finds the upload completed cannot tell whether that commit got its witness.
 func TestRepeatedCompletionIsNotAcknowledgedWithoutWitness(t *testing.T) {
 	cluster := startForkCluster(t, 1)

@@ -99,10 +99,14 @@ func isFromS3Client(command indexcmd.Command) bool {
 
 // isSafeToLose selects the admin commands that succeed without a witness, because a recovery uses them before the
 // data nodes run. Their loss only brings back a refusal, or the former rate of background work.
+// An operator who has stopped the data nodes to end their deletions must also be able to turn collection off.
 func isSafeToLose(command indexcmd.Command) bool {
 	update := command.UpdateSettings
-	return update != nil && *update == indexcmd.UpdateSettings{
-		Open: update.Open, BackgroundPaused: update.BackgroundPaused,
+	if update == nil || (update.CollectionEnabled != nil && *update.CollectionEnabled) {
+		return false
+	}
+	return *update == indexcmd.UpdateSettings{
+		Open: update.Open, BackgroundPaused: update.BackgroundPaused, CollectionEnabled: update.CollectionEnabled,
 		BackgroundBytesPerSecond: update.BackgroundBytesPerSecond,
 	}
 }
