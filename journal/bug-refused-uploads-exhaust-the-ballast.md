@@ -12,4 +12,7 @@
 
 **Cost.** One read of the state for each refused upload. Other commands, and the uploads of a gateway of an older release, still reach the log.
 
-**Test.** `TestUploadsRefusedByAFullIndexStayOutOfTheLog`. `TestKnownBugChangesOfTagsFillTheLogOfAFullIndex` shows what remains.
+**Changes of tags** filled the log in the same way. Clients now also refuse new tags, a public ACL and a copy of an object onto itself. Removing all tags or public access
+counts as a delete, for which the space is kept.
+
+**Tests.** `TestUploadsRefusedByAFullIndexStayOutOfTheLog`, `TestChangesOfTagsStayOutOfTheLogOfAFullIndex`.

@@ -12,7 +12,6 @@ import (
 
 	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 func TestNearlyFullMetadataDiskRefusesPutsAndTakesDeletes(t *testing.T) {
@@ -40,6 +39,12 @@ func TestNearlyFullMetadataDiskRefusesPutsAndTakesDeletes(t *testing.T) {
 	require.GreaterOrEqual(t, harness.GetHTTPStatus(err), http.StatusInternalServerError)
 	require.Contains(t, cluster.Run("status"), "a metadata disk is nearly full")
 	bucket.RequireObject("kept", content)
+	_, err = bucket.Client.DeleteObjectTagging(t.Context(),
+		&s3.DeleteObjectTaggingInput{Bucket: &bucket.Name, Key: new("kept")})
+	require.NoError(t, err)
+	_, err = bucket.Client.PutObjectAcl(t.Context(),
+		&s3.PutObjectAclInput{Bucket: &bucket.Name, Key: new("kept"), ACL: types.ObjectCannedACLPrivate})
+	require.NoError(t, err)
 	require.NoError(t, bucket.DeleteObject(t.Context(), "deleted"))
 	_, err = bucket.GetObject(t.Context(), "deleted")
 	require.Equal(t, "NoSuchKey", harness.GetErrorCode(err))
@@ -86,20 +91,14 @@ func TestUploadsRefusedByAFullIndexStayOutOfTheLog(t *testing.T) {
 	require.Less(t, entryCount, fullIndexRequestCount)
 }
 
-func TestKnownBugChangesOfTagsFillTheLogOfAFullIndex(t *testing.T) {
+func TestChangesOfTagsStayOutOfTheLogOfAFullIndex(t *testing.T) {
 	t.Parallel()
 	entryCount := countEntriesOfFullIndex(t, func(bucket *harness.Bucket) {
 		_, err := bucket.Client.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{
 			Bucket: &bucket.Name, Key: new("existing"),
 			Tagging: &types.Tagging{TagSet: []types.Tag{{Key: new("album"), Value: new("summer")}}},
 		})
-		if err != nil {
-			require.ErrorContains(t, err, "a metadata disk is nearly full")
-		}
+		require.ErrorContains(t, err, "a metadata disk is nearly full")
 	})
-	var violation error
-	if entryCount >= fullIndexRequestCount {
-		violation = fmt.Errorf("%d changes of tags added %d log entries", fullIndexRequestCount, entryCount)
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.Less(t, entryCount, fullIndexRequestCount)
 }
