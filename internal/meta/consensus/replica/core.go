@@ -160,6 +160,7 @@ func (c *Core) runLeaderDuties() {
 	c.tickBackpressure()
 	c.repeatSnapshotOffers()
 	c.transferIfUnhealthy()
+	c.tickRemoval()
 	c.promoteLearner()
 	c.scheduleChecksum()
 }

@@ -19,6 +19,9 @@ const MaxMemberCount = 9
 // always trails by its round trip and its sync.
 const maxPromotionLagTicks = 2 * ticksPerSecond
 
+// maxRemovalLagTicks is how much later than the present majority the remaining one may store an entry.
+const maxRemovalLagTicks = stallTicks / 2
+
 // BeginBootstrap suspends an empty core and returns the first record of a new group, for
 // Storage.CreateGroup or Storage.RestoreGroup. peers are the reports of the other members, and base
 // is the last entry of the backup, if there is one. This member is the sole voter, and the others
@@ -139,18 +142,77 @@ func (c *Core) AddMember(report wire.MemberReport, done ProposalCallback) {
 // RemoveMember removes the named member, unless the rest would have no working majority. A leader
 // that is asked to remove itself starts a transfer and fails with model.CodeNotLeader. silentIDs names
 // the members that have not answered since the request arrived.
+//
+// A disk without work reports no stall, so that majority must first store an empty entry. See tickRemoval.
 func (c *Core) RemoveMember(name string, done ProposalCallback, silentIDs ...uint64) {
+	err := c.checkMembershipChange()
+	if err == nil {
+		_, err = c.listRemainingMembers(name, silentIDs)
+	}
+	if err != nil {
+		c.failProposal(done, err)
+		return
+	}
+	removal := &pendingRemoval{name: name, done: done, probeIndex: c.lastEntry.Index + 1}
+	if c.node.Propose(nil) != nil {
+		c.failProposal(done, c.newNotLeaderError())
+		return
+	}
+	c.proposals.removal = removal
+	c.collectReady()
+}
+
+// pendingRemoval waits for a majority of the remaining voters to store the entry at probeIndex.
+type pendingRemoval struct {
+	name       string
+	done       ProposalCallback
+	probeIndex uint64
+	// lagTicks is the time since the present members committed that entry.
+	lagTicks int
+}
+
+func (c *Core) tickRemoval() {
+	removal := c.proposals.removal
+	if removal == nil {
+		return
+	}
+	members, err := c.listRemainingMembers(removal.name, nil)
+	voterCount, progress := countVoters(members), c.node.Status().Progress
+	storedCount := countVoters(slices.DeleteFunc(members, func(member model.Member) bool {
+		return progress[member.ID].Match < removal.probeIndex
+	}))
+	if c.state.Commit >= removal.probeIndex {
+		removal.lagTicks++
+	}
+	if err == nil && storedCount <= voterCount/2 {
+		if removal.lagTicks < maxRemovalLagTicks {
+			return
+		}
+		err = model.Errorf(model.CodeUnavailable,
+			"without %q only %d of %d voters have no stalled disk and store new entries in time, which is no majority",
+			removal.name, storedCount, voterCount)
+	}
+	if c.proposals.removal = nil; err != nil {
+		c.failProposal(removal.done, err)
+		return
+	}
+	c.proposeRemoval(removal.name, removal.done)
+}
+
+func (c *Core) listRemainingMembers(removedName string, silentIDs []uint64) ([]model.Member, error) {
+	index := findMemberByName(c.record.Members, removedName)
+	if index < 0 {
+		return nil, newNoMemberError(removedName)
+	}
+	members := slices.Delete(slices.Clone(c.record.Members), index, index+1)
+	return members, c.checkRemainingMajority(removedName, members, silentIDs)
+}
+
+func (c *Core) proposeRemoval(name string, done ProposalCallback) {
 	c.changeMembers(done, func() ([]model.Member, error) {
-		index := findMemberByName(c.record.Members, name)
-		if index < 0 {
-			return nil, newNoMemberError(name)
-		}
-		members := slices.Delete(slices.Clone(c.record.Members), index, index+1)
-		if err := c.checkRemainingMajority(name, members, silentIDs); err != nil {
-			return nil, err
-		}
-		if name != c.config.Name {
-			return members, nil
+		members, err := c.listRemainingMembers(name, nil)
+		if err != nil || name != c.config.Name {
+			return members, err
 		}
 		if err := c.TransferLeadership(""); err != nil {
 			return nil, err
@@ -236,11 +298,19 @@ func (c *Core) canChangeMembers() bool {
 	return c.isEstablishedLeader() && c.proposals.membershipIndex <= c.record.Applied.Index
 }
 
-func (c *Core) changeMembers(done ProposalCallback, buildMembers func() ([]model.Member, error)) {
+func (c *Core) checkMembershipChange() error {
 	if c.role != raft.StateLeader {
-		c.failProposal(done, c.newNotLeaderError())
-	} else if !c.canChangeMembers() {
-		c.failProposal(done, model.Errorf(model.CodeUnavailable, "another membership change is in progress"))
+		return c.newNotLeaderError()
+	}
+	if !c.canChangeMembers() || c.proposals.removal != nil {
+		return model.Errorf(model.CodeUnavailable, "another membership change is in progress")
+	}
+	return nil
+}
+
+func (c *Core) changeMembers(done ProposalCallback, buildMembers func() ([]model.Member, error)) {
+	if err := c.checkMembershipChange(); err != nil {
+		c.failProposal(done, err)
 	} else if members, err := buildMembers(); err != nil {
 		c.failProposal(done, err)
 	} else {

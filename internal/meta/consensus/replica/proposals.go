@@ -37,6 +37,7 @@ type proposalQueue struct {
 	// membershipIndex is the index of the last membership change that this member proposed.
 	membershipIndex uint64
 	backpressure    backpressure
+	removal         *pendingRemoval
 }
 
 // Propose submits data to the state machine of every member.
@@ -125,6 +126,10 @@ func (c *Core) failProposals() {
 	c.dropProposals(queue.appended,
 		model.Errorf(model.CodeOutcomeUnknown, "%s lost leadership before the proposal was applied", c.config.Name))
 	c.dropProposals(queue.waiting, c.newNotLeaderError())
+	if queue.removal != nil {
+		c.failProposal(queue.removal.done, c.newNotLeaderError())
+		queue.removal = nil
+	}
 	queue.appended, queue.waiting, queue.membershipIndex, queue.backpressure = nil, nil, 0, backpressure{}
 }
 
