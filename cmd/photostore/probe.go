@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"photostore/internal/cluster/metaclient"
@@ -42,12 +43,33 @@ func (f *clusterFlags) checkSecret(client *metaclient.Client) error {
 	return mismatch
 }
 
+// markCorruptMembers sets the state of the members that run, but give no report because they cannot open their files.
+func markCorruptMembers(ctx context.Context, client *metaclient.Client, members []memberHistory) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var probes sync.WaitGroup
+	for index, member := range members {
+		if member.State != "down" {
+			continue
+		}
+		probes.Go(func() {
+			_, err := wire.MethodRaftProbe.Call(ctx, client.GetTransport(), member.Address, &wire.MemberReport{})
+			if err != nil && strings.Contains(err.Error(), wire.CorruptIndexReason) {
+				members[index].State = "corrupt"
+			}
+		})
+	}
+	probes.Wait()
+}
+
 // describeOutage returns the status of a cluster whose leader did not answer. It holds only what the
 // metadata nodes say about themselves.
 func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Client, cause error) *statusapi.Status {
 	status := &statusapi.Status{Safety: statusapi.SafetyUnknown}
 	namesByState := map[string][]string{}
-	for _, member := range requestHistories(ctx, client.GetTransport(), f.Meta) {
+	members := requestHistories(ctx, client.GetTransport(), f.Meta)
+	markCorruptMembers(ctx, client, members)
+	for _, member := range members {
 		name := cmp.Or(member.Name, member.Address)
 		namesByState[member.State] = append(namesByState[member.State], name)
 		node := statusapi.MetaNodeStatus{Name: name, Address: member.Address, IsUp: member.State != "down"}
@@ -81,6 +103,8 @@ func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Cl
 	}
 	addAdvice("fenced", "have stopped because their history has forked or was rolled back",
 		"erase nothing, and compare the histories", "photostore member history")
+	addAdvice("corrupt", "run with a corrupt index, and wait for a majority of intact members",
+		"erase nothing; if there can be no such majority, restore the index", "photostore restore --help")
 	addAdvice("down", "do not answer", downRemedy, "")
 	addAdvice("empty", "are empty",
 		"mount their directories; if a majority is lost, see photostore restore; only for a new cluster, "+

@@ -78,3 +78,16 @@ func TestMemberWithCorruptLogWaitsForALateElection(t *testing.T) {
 	cluster.Run("member", "verify")
 	bucket.RequireObjects(objects)
 }
+
+func TestStatusNamesMembersThatRunWithACorruptIndex(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.Kill(cluster.ListNames(harness.RoleMeta)...)
+	for _, name := range []string{"meta-1", "meta-2"} {
+		removeMemberFile(t, cluster, name, "raft/log/marker.manifest.*")
+	}
+	cluster.Start(cluster.ListNames(harness.RoleMeta)...)
+	result := cluster.TryRun("status")
+	require.NotZero(t, result.ExitCode)
+	require.Contains(t, result.Stdout, "2 of 3 metadata nodes run with a corrupt index")
+	require.NotContains(t, result.Stdout, "start them again")
+}

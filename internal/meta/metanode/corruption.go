@@ -86,13 +86,15 @@ func detectCorruption(config *Config) (isMarked bool, filesErr error) {
 // It returns filesErr if ctx ends first.
 func waitForIntactMajority(ctx context.Context, config *Config, filesErr error) error {
 	for {
+		// The node answers probes only during a check, so one that has waited for a leader is repeated at once.
+		retryAt := time.Now().Add(majorityRetryDelay)
 		err := checkIntactMajority(ctx, config)
 		if err == nil {
 			return nil
 		}
 		config.Logger.Error("waiting for a majority of intact members; restore the index if there will be none",
 			"error", filesErr, "cause", err)
-		if wait.Sleep(ctx, majorityRetryDelay) != nil {
+		if wait.Sleep(ctx, time.Until(retryAt)) != nil {
 			return filesErr
 		}
 	}
@@ -145,7 +147,7 @@ func awaitLeaderProbe(ctx context.Context, config *Config) (string, error) {
 			default:
 			}
 		}
-		return nil, model.Errorf(model.CodeUnavailable, "metadata node %s has a corrupt index", config.Name)
+		return nil, model.Errorf(model.CodeUnavailable, "metadata node %s %s", config.Name, wire.CorruptIndexReason)
 	})
 	go func() { _ = server.Serve(listener) }() // After a failure, no probe arrives.
 	select {
