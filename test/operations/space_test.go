@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -101,4 +102,27 @@ func TestChangesOfTagsStayOutOfTheLogOfAFullIndex(t *testing.T) {
 		require.ErrorContains(t, err, "a metadata disk is nearly full")
 	})
 	require.Less(t, entryCount, fullIndexRequestCount)
+}
+
+func TestNewLeaderKeepsRefusingUploadsForAnotherMembersDisk(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 3})
+	cluster.SetArguments("meta-3", "--reserve", "1EiB")
+	cluster.Terminate("meta-3")
+	cluster.Start("meta-3")
+	cluster.WaitForReadiness("meta-3")
+	var successor string
+	cluster.WaitForStatus(func(status *statusapi.Status) error {
+		if successor = "meta-1"; status.Leader == successor {
+			successor = "meta-2"
+		}
+		if !status.Settings.IndexFull {
+			return errors.New("index_full is not set")
+		}
+		return nil
+	})
+	time.Sleep(6 * time.Second) // The reports that the followers have of each other expire.
+	cluster.Run("member", "transfer", successor)
+	cluster.Run("member", "verify")
+	require.NotContains(t, cluster.ReadLog(successor), "refuses_new_objects=false")
 }

@@ -18,6 +18,8 @@ import (
 const (
 	maintenanceInterval    = 100 * time.Millisecond
 	progressUpdateInterval = 500 * time.Millisecond
+	// diskReportTimeout is the time that the members get to report their disks to a new leader.
+	diskReportTimeout = 5 * time.Second
 )
 
 // leaderTerm is the node during one term that it leads.
@@ -76,7 +78,7 @@ func (n *leaderTerm) runMaintenance(ctx context.Context) {
 			commands[position].Maintenance.MayHaveForked = n.rollbacks.assessFork()
 			defer n.hasAdvancedClock.Store(true)
 		}
-		if update := n.planIndexFull(); update != nil {
+		if update := n.planIndexFull(time.Since(start)); update != nil {
 			commands = append(commands, indexcmd.Command{UpdateSettings: update})
 		}
 		if len(commands) > 0 && n.commitMaintenance(ctx, commands) {
@@ -113,10 +115,10 @@ func (n *leaderTerm) commitMaintenance(ctx context.Context, commands []indexcmd.
 }
 
 // planIndexFull returns the update that makes Settings.IndexFull match the members' disks, or nil.
-func (n *node) planIndexFull() *indexcmd.UpdateSettings {
+func (n *node) planIndexFull(termAge time.Duration) *indexcmd.UpdateSettings {
 	shortage := n.group.CheckDiskSpace()
 	isFull := shortage != nil
-	if isFull == n.index.GetSettings().IndexFull {
+	if isFull == n.index.GetSettings().IndexFull || (!isFull && termAge < diskReportTimeout) {
 		return nil
 	}
 	n.logger.Warn("metadata disk space changed", "refuses_new_objects", isFull, "cause", shortage)
