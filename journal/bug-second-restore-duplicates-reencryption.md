@@ -11,6 +11,6 @@ salvage's copy has another salt, so both returned.
 **Fix.** A salvaged copy records the version and the replaced salt of each re-encryption for which it stands, and a later salvage treats those as its duplicates.
 The salt alone would not do, because versions that share blobs have the same one.
 
-**Cost.** One metadata entry on such a copy. It does not cover a re-encryption whose disks were all absent when the copy was made.
+**Cost.** One metadata entry on such a copy. A re-encryption whose disks were all absent when the copy was made needed [another fix](bug-absent-reencryption-returns-twice.md).
 
 **Test.** `TestSecondRestoreReturnsAReencryptedUploadOnce` in internal/ops/salvage.

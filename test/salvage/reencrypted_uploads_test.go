@@ -2,6 +2,8 @@ package salvage
 
 import (
 	"errors"
+	"fmt"
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -91,4 +93,43 @@ func TestReencryptionOfACollectedCopyKeepsTheOrderOfItsUpload(t *testing.T) {
 	c.runDrill(backup)
 	versioned.RequireObject("photo", []byte("written without data-1"))
 	require.Len(t, listVersionKeys(t, versioned), 2)
+}
+
+// The first salvage sees only the upload, which is then collected. The second sees its copy and the re-encryption.
+// For other keys, the upload and the re-encryption have the opposite roles.
+func TestSecondRestoreReturnsAnUploadOnceIfTheFirstMissedItsReencryption(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	versioned := c.CreateVersionedBucket("versioned")
+	backup := c.takeBackup()
+	c.AddNodes(harness.RoleData, 1)
+	c.WaitUntilSettled()
+	c.Run("collection", "off")
+	objects := map[string][]byte{}
+	harness.WaitUntil(t, func() error {
+		added := versioned.PutRandomObjects(fmt.Sprint(len(objects), "-photo"), 20, 100)
+		maps.Copy(objects, added)
+		formerHolders := c.locateBlobs()
+		c.rotateDataKey()
+		c.runReencryption()
+		for key, holder := range c.locateBlobs() {
+			if added[key] != nil && formerHolders[key] == "data-1" && holder == "data-2" {
+				return nil
+			}
+		}
+		return errors.New("no upload on data-1 has its only re-encryption on data-2")
+	})
+	c.Kill("data-2")
+	c.runDrill(backup)
+	c.WaitForCollection("data-1")
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(int64(len(listVersionKeys(t, versioned)))) })
+
+	c.wipeMembers()
+	c.Run("restore", backup)
+	c.Start("data-2")
+	c.WaitForReadiness("data-2")
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForReadiness("gateway-1")
+	versioned.RequireObjects(objects)
+	require.Len(t, listVersionKeys(t, versioned), len(objects))
 }

@@ -73,6 +73,8 @@ type upload struct {
 	isReencrypted bool
 	// reencryptions has the last descriptor of each re-encryption for which the upload stands, its own included.
 	reencryptions []*seal.Descriptor
+	// salts is the result of listSalts for the upload and its salvaged copies.
+	salts []string
 	// insufficientCopies is the result of salvager.listCopyNames if salvager.lacksCopies is true.
 	insufficientCopies []string
 	// hasIndexedRecordOfKey means that the index has, or has deleted, a blob of the key. It is set only for format 1.

@@ -132,7 +132,7 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 		summary := u.last.Summary
 		version.Attributes.Tags, version.ChecksumAlgorithm = summary.Attributes.Tags, summary.Checksum.Algorithm
 		if u.last.IsSalvageCopy {
-			version.Attributes.Headers = summary.Attributes.Headers
+			version.Attributes.Headers = u.setFormerSalts(summary.Attributes.Headers)
 			return version
 		}
 		headers = replaceHeaderPrefix(summary.Attributes.Headers, metadataPrefix, escapedPrefix)
@@ -183,7 +183,7 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 	}
 	addHeader(bucketHeader, originalBucketName)
 	addHeader(idHeader, u.id)
-	version.Attributes.Headers = headers
+	version.Attributes.Headers = u.setFormerSalts(headers)
 	return version
 }
 
@@ -202,8 +202,11 @@ func (u *upload) formatDropID(lineage model.Lineage) string {
 
 // markDroppedVersion takes a result of formatDropID. The attributes may have an earlier one.
 func markDroppedVersion(attributes *model.Attributes, dropID string) {
-	headers := slices.DeleteFunc(slices.Clone(attributes.Headers), func(header model.Pair) bool {
-		return header.Name == droppedHeader
-	})
-	attributes.Headers = append(headers, model.Pair{Name: droppedHeader, Value: dropID})
+	attributes.Headers = setHeader(attributes.Headers, droppedHeader, dropID)
+}
+
+// setHeader returns a copy of headers whose last element is the only one with name.
+func setHeader(headers []model.Pair, name, value string) []model.Pair {
+	headers = slices.DeleteFunc(slices.Clone(headers), func(header model.Pair) bool { return header.Name == name })
+	return append(headers, model.Pair{Name: name, Value: value})
 }

@@ -19,6 +19,10 @@ import (
 // upload, or else the newest re-encryption. uploadsByID has each of uploads together with its salvaged copies,
 // any of which a re-encryption can have replaced.
 func removeReencryptedDuplicates(uploads []*upload, uploadsByID map[string][]*upload) []*upload {
+	for _, found := range uploads {
+		found.salts, found.reencryptions = listSalts(uploadsByID[found.id]), found.listRecordedReencryptions()
+	}
+	uploads, isMatched := removeReplacedUploads(uploads)
 	reencryptions := map[model.VersionID][]*upload{}
 	for _, found := range uploads {
 		if found.last != nil && found.last.ResealedVersion != 0 {
@@ -27,7 +31,8 @@ func removeReencryptedDuplicates(uploads []*upload, uploadsByID map[string][]*up
 	}
 	// Versions can share the blobs of one upload, which stands for the oldest of them. Each salvaged copy has
 	// become a further version, so it is matched separately.
-	isDuplicate, isMatched := map[*upload]bool{}, map[*upload]bool{}
+	isDuplicate := map[*upload]bool{}
+	copies := slices.Concat(slices.Collect(maps.Values(uploadsByID))...)
 	for _, version := range slices.Sorted(maps.Keys(reencryptions)) {
 		group := reencryptions[version]
 		kept := slices.MaxFunc(group, func(a, b *upload) int { return cmp.Compare(a.last.WrittenAt, b.last.WrittenAt) })
@@ -37,12 +42,20 @@ func removeReencryptedDuplicates(uploads []*upload, uploadsByID map[string][]*up
 				kept = found
 			}
 		}
-		isReplaced := func(found *upload) bool {
-			return !isMatched[found] && slices.ContainsFunc(group, found.isReencryptedAs)
+		isRecorded := slices.ContainsFunc(copies,
+			func(found *upload) bool { return slices.ContainsFunc(group, found.recordsReencryption) })
+		isReplaced := func(found *upload) bool { return slices.ContainsFunc(group, found.isReencryptedAs) }
+		isReplacedSalt := func(salt string) bool {
+			return !isMatched[salt] &&
+				slices.ContainsFunc(group, func(found *upload) bool { return string(found.last.ReplacedSalt) == salt })
 		}
 		for _, original := range uploads {
-			if index := slices.IndexFunc(uploadsByID[original.id], isReplaced); index >= 0 {
-				isMatched[uploadsByID[original.id][index]] = true
+			// A copy that records the version takes precedence over one that records only the salt.
+			if isRecorded && !slices.ContainsFunc(uploadsByID[original.id], isReplaced) {
+				continue
+			}
+			if index := slices.IndexFunc(original.salts, isReplacedSalt); index >= 0 {
+				isMatched[original.salts[index]] = true
 				// Only a committed version is re-encrypted.
 				kept, original.failure, original.isReencrypted = original, "", true
 			}

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,6 +38,60 @@ func TestSecondRestoreReturnsAReencryptedUploadOnce(t *testing.T) {
 		d.addSalvagedCopies(t)
 		d.records = d.records[1:]
 		objects, _ := d.assemble(t)
+		require.Equal(t, expected, objects)
+	}
+}
+
+// Each salvage sees only the result of the previous one. The re-encryptions appear after the last.
+func TestReencryptionFromAnAbsentDiskMatchesACopyOfItsCollectedUpload(t *testing.T) {
+	for name, test := range map[string]struct {
+		restoreCount, versionCount int
+		failure                    model.Code
+		expected                   [][]int
+	}{
+		"one restore":      {restoreCount: 1, versionCount: 1, expected: [][]int{{1}}},
+		"three restores":   {restoreCount: 3, versionCount: 1, expected: [][]int{{3}}},
+		"shared blobs":     {restoreCount: 1, versionCount: 2, expected: [][]int{{1}, {3}}},
+		"recorded failure": {1, 1, model.CodeOutcomeUnknown, [][]int{{2}, {3}}},
+	} {
+		var d disk
+		originalSeal := d.addRecord(10, &seal.Descriptor{Transfer: 1, Summary: &model.Object{}})
+		if test.failure != "" {
+			d.addRecord(0, &seal.Descriptor{Transfer: 1, Failure: test.failure})
+		}
+		for start := range test.restoreCount {
+			searched := disk{records: slices.Clone(d.records[start:])}
+			searched.addSalvagedCopies(t)
+			copied := searched.records[len(searched.records)-1]
+			copied.Ref.CRC = uint32(len(d.records))
+			d.records = append(d.records, copied)
+		}
+		lastCopyIndex := len(d.records) - 1
+		for index := range test.versionCount {
+			d.addRecord(10, &seal.Descriptor{
+				Transfer: 2 + uint64(index), Summary: &model.Object{},
+				ResealedVersion: 7 + model.VersionID(index), ReplacedSalt: originalSeal.Salt[:],
+			})
+		}
+		d.records = d.records[lastCopyIndex:]
+		objects, _ := d.assemble(t)
+		require.Equal(t, test.expected, objects, name)
+	}
+}
+
+// The first salvage has seen only the re-encryptions. A version that shared the blobs still returns.
+func TestUploadFromAnAbsentDiskMatchesACopyOfItsCollectedReencryption(t *testing.T) {
+	for versionCount, expected := range map[int][][]int{1: {{1}}, 2: {{2}, {3}}} {
+		var absent, searched disk
+		originalSeal := absent.addRecord(10, &seal.Descriptor{Transfer: 1, Summary: &model.Object{}})
+		for index := range versionCount {
+			searched.addRecord(10, &seal.Descriptor{
+				Transfer: 2 + uint64(index), Summary: &model.Object{},
+				ResealedVersion: 7 + model.VersionID(index), ReplacedSalt: originalSeal.Salt[:],
+			})
+		}
+		searched.addSalvagedCopies(t)
+		objects, _ := (&disk{records: append(absent.records, searched.records[versionCount:]...)}).assemble(t)
 		require.Equal(t, expected, objects)
 	}
 }

@@ -21,6 +21,13 @@ func formatSaltKey(prefix string, name ObjectName, salt []byte) string {
 	return formatReceiptKey(prefix, name.Bucket, name.Key, string(salt))
 }
 
+func (u *upload) listSaltKeys(prefix string, name ObjectName) (keys []string) {
+	for _, salt := range u.salts {
+		keys = append(keys, formatSaltKey(prefix, name, []byte(salt)))
+	}
+	return keys
+}
+
 func formatResealedKey(name ObjectName, version model.VersionID) string {
 	return formatReceiptKey(resealedPrefix, name.Bucket, name.Key, fmt.Sprint(version))
 }
@@ -32,7 +39,7 @@ func (s *salvager) listSealReceiptKeys(found *upload, name ObjectName) (keys []s
 	}
 	// CopyBack leaves an upload that seems to have failed. A re-encryption proves its commit, and must then return.
 	if found.last != nil && found.last.ResealedVersion == 0 && found.failure == "" && !s.lacksCopies(found) {
-		keys = append(keys, formatSaltKey(saltPrefix, name, found.pieces[0].seal.Salt[:]))
+		keys = append(keys, found.listSaltKeys(saltPrefix, name)...)
 	}
 	return keys
 }
@@ -42,7 +49,7 @@ func (s *salvager) isSalvagedUnderAnotherSeal(ctx context.Context, found *upload
 	if found.last == nil || found.isDropped() {
 		return false, nil
 	}
-	keys := []string{formatSaltKey(replacedSaltPrefix, name, found.pieces[0].seal.Salt[:])}
+	keys := found.listSaltKeys(replacedSaltPrefix, name)
 	if found.last.ResealedVersion != 0 {
 		keys = nil // The versions that share its blobs are separate.
 	}
