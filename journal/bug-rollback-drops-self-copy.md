@@ -8,8 +8,6 @@
 
 **Fix.** Any later upload of the key that has not failed, and has the same content, gives the version its bytes back.
 
-**Cost.** Up to three more lookups for each salvaged key. `restore` still lists such an object as without bytes, because it runs before salvage.
+**Cost.** Up to three more lookups for each salvaged key. The list that `restore` prints needed [its own fix](bug-restore-lists-repairable-object.md).
 
 **Test.** `TestRollbackKeepsAnObjectThatWasLaterCopiedOntoItself` in `test/salvage`.
-
-**Still open.** `TestKnownBugRestoreListsARepairableObjectAsWithoutBytes` shows the wrong list.

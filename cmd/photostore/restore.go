@@ -13,6 +13,7 @@ import (
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/archive"
 	"photostore/internal/meta/consensus"
+	"photostore/internal/ops/salvage"
 )
 
 // nodeStartTimeout allows for a node that was started just before the command.
@@ -134,6 +135,6 @@ func (c *restoreCommand) reportLosses(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	_, err = printLosses(ctx, client, c.getReportOutput())
+	_, err = printLosses(ctx, &salvage.RepairFinder{Client: client, Restored: client}, c.getReportOutput())
 	return err
 }

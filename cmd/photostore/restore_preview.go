@@ -16,6 +16,7 @@ import (
 	"photostore/internal/meta/archive"
 	"photostore/internal/meta/index"
 	"photostore/internal/ops/fsck"
+	"photostore/internal/ops/salvage"
 )
 
 // lossReport says which versions of a restored index have lost their bytes.
@@ -23,21 +24,35 @@ type lossReport struct {
 	LogIndex         model.LogIndex `json:"log_index"`
 	VersionCount     int64          `json:"versions"`
 	LostCount        int            `json:"without_bytes"`
+	RepairableCount  int            `json:"repairable"`
 	UnreachableNodes []string       `json:"unreachable_nodes"`
 }
 
-// printLosses lists the versions without bytes on output.
-func printLosses(ctx context.Context, restored fsck.Index, output *os.File) (report lossReport, err error) {
+// printLosses lists the versions without bytes on output, and closes finder.
+func printLosses(ctx context.Context, finder *salvage.RepairFinder, output *os.File) (report lossReport, err error) {
+	defer func() { err = errors.Join(err, finder.Close()) }()
 	printProgress := newProgressPrinter()
-	err = fsck.WalkLosses(ctx, restored, func(versionCount int64) {
+	err = fsck.WalkLosses(ctx, finder.Restored, func(versionCount int64) {
 		report.VersionCount = versionCount
 		printProgress("looked for the bytes of %d versions", versionCount)
 	}, func(losses fsck.Losses) error {
 		for _, version := range losses.Versions {
+			repair, err := finder.FindRepair(ctx, version, losses.UnansweredNodes)
+			if err != nil {
+				return fmt.Errorf("search the disks for later copies: %w", err)
+			}
+			if repair.IsFound {
+				report.RepairableCount++
+				continue
+			}
+			report.LostCount++
 			fmt.Fprintf(output, "no bytes: %s, version %s\n",
 				formatObjectName(version.Bucket, version.Object.Key), version.VersionID)
+			if repair.ReadError != nil {
+				fmt.Fprintf(output, "  A later upload of this key may have them, but is unreadable: %v\n",
+					repair.ReadError)
+			}
 		}
-		report.LostCount += len(losses.Versions)
 		report.UnreachableNodes = slices.Sorted(maps.Keys(losses.UnreachableNodes))
 		return nil
 	})
@@ -46,6 +61,10 @@ func printLosses(ctx context.Context, restored fsck.Index, output *os.File) (rep
 	}
 	fmt.Fprintf(output, "%d of the %d versions in that state no longer have their bytes.\n",
 		report.LostCount, report.VersionCount)
+	if report.RepairableCount > 0 {
+		fmt.Fprintf(output, "`photostore finish-restore` repairs %d other versions from later copies.\n",
+			report.RepairableCount)
+	}
 	if len(report.UnreachableNodes) > 0 {
 		fmt.Fprintf(output, "These data nodes did not answer, and may still hold some: %s.\n",
 			strings.Join(report.UnreachableNodes, ", "))
@@ -83,10 +102,12 @@ func (c *restoreCommand) previewRestore(ctx context.Context, recoveryKey *archiv
 	err = source.UseIndex(ctx, index.Config{Directory: scratchDirectory}, func(rebuilt *index.Index) (err error) {
 		local := localIndex{rebuilt, rebuilt.GetMap(), client.GetTransport()}
 		// A running cluster knows where the blobs have moved since.
-		if current, err := client.RefreshMap(ctx); err == nil {
+		current, refreshErr := client.RefreshMap(ctx)
+		if refreshErr == nil {
 			local.placementMap = current
 		}
-		report, err = printLosses(ctx, local, c.getReportOutput())
+		finder := &salvage.RepairFinder{Client: client, Restored: local, IsClusterDown: refreshErr != nil}
+		report, err = printLosses(ctx, finder, c.getReportOutput())
 		report.LogIndex = rebuilt.GetPosition().Index
 		return err
 	})

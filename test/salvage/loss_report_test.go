@@ -1,8 +1,6 @@
 package salvage
 
 import (
-	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -10,10 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
-func TestKnownBugRestoreListsARepairableObjectAsWithoutBytes(t *testing.T) {
+func TestRestoreDoesNotListARepairableObjectAsWithoutBytes(t *testing.T) {
 	c, archive := startUnreplicatedCluster(t, 1), t.TempDir()
 	objects := c.putMultipartObjects(1)
 	follower := c.StartBackupFollower(archive)
@@ -36,9 +33,31 @@ func TestKnownBugRestoreListsARepairableObjectAsWithoutBytes(t *testing.T) {
 	c.Run("open")
 	c.WaitForReadiness("gateway-1")
 	c.photos.RequireObjects(objects)
-	var violation error
-	if strings.Contains(output, "no bytes: "+c.photos.Name+"/") {
-		violation = errors.New(`restore printed "no bytes" for an object that finish-restore repaired`)
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.NotContains(t, output, "no bytes: "+c.photos.Name+"/")
+}
+
+// The re-encryption has a data key that the restored index lacks. The overwrite has only the size of its predecessor.
+func TestRestoreListsExactlyTheObjectsThatFinishRestoreDrops(t *testing.T) {
+	c, archive := startUnreplicatedCluster(t, 1), t.TempDir()
+	objects := c.putMultipartObjects(2)
+	objects["photo"] = c.photos.PutRandomObject("photo", 100)
+	follower := c.StartBackupFollower(archive)
+	c.WaitUntilArchived(archive)
+	require.NoError(t, follower.Process.Kill())
+	until := "--until=" + time.Now().Format(time.RFC3339Nano)
+	c.photos.PutRandomObject("video0", 100)
+	delete(objects, "video0")
+	c.rotateDataKey()
+	c.runReencryption()
+	c.WaitForCollection("data-1")
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(3) })
+
+	const expected = "^(The archived log .*\n)?no bytes: photos/video0, version null\n1 of the 3 .*\n.* repairs 2 other"
+	require.Regexp(t, expected, c.Run("restore", "--dry-run", until, archive))
+	c.wipeMembers()
+	require.Regexp(t, expected, c.Run("restore", until, archive))
+	require.Contains(t, c.Run("finish-restore"), "Dropped 1 versions")
+	c.Run("open")
+	c.WaitForReadiness("gateway-1")
+	c.photos.RequireObjects(objects)
 }

@@ -136,8 +136,8 @@ func (s *salvager) mayFollowRequest(version *model.Object, arrivedAt int64) bool
 
 // markDeletedBlobs reads the whole deletion log. It runs after the scan, so it includes every blob
 // that the scan missed in the index because a client had just deleted it.
-func (s *salvager) markDeletedBlobs(ctx context.Context, records *recordTable) error {
-	state, err := s.index.RefreshState(ctx)
+func (s *salvager) markDeletedBlobs(ctx context.Context, index indexread.Index, records *recordTable) error {
+	_, state, err := indexread.RunQuery(ctx, index, indexquery.Query{Settings: true})
 	if err != nil {
 		return err
 	}
@@ -146,7 +146,7 @@ func (s *salvager) markDeletedBlobs(ctx context.Context, records *recordTable) e
 		query.Partitions = append(query.Partitions, partition.ID)
 	}
 	for query.Generation <= state.Generation {
-		result, _, err := s.index.Query(ctx, indexquery.Query{Deletions: new(*query)})
+		result, _, err := indexread.RunQuery(ctx, index, indexquery.Query{Deletions: new(*query)})
 		if err != nil {
 			return err
 		}

@@ -62,8 +62,10 @@ func (c *recordTable) remove() error {
 	return errors.Join(c.database.Close(), os.RemoveAll(c.directory))
 }
 
+func formatRecordPrefix(bucket, key string) []byte { return fmt.Appendf(nil, "%q%q", bucket, key) }
+
 func (c *recordTable) addRecord(added *record) error {
-	key := append(fmt.Appendf(nil, "%q%q", added.Bucket, added.Key), added.Ref.ID[:]...)
+	key := append(formatRecordPrefix(added.Bucket, added.Key), added.Ref.ID[:]...)
 	return c.database.Set(key, codec.Marshal(added), pebble.NoSync)
 }
 
@@ -100,8 +102,22 @@ func (c *recordTable) applyMark(stored *record) error {
 }
 
 // visitKeys calls visit with the records of each bucket and key.
-func (c *recordTable) visitKeys(visit func([]record) error) (err error) {
-	iterator, err := c.database.NewIter(&pebble.IterOptions{UpperBound: []byte(markPrefix)})
+func (c *recordTable) visitKeys(visit func([]record) error) error {
+	return c.visitRange(nil, []byte(markPrefix), visit)
+}
+
+func (c *recordTable) readKey(bucket, key string) (records []record, err error) {
+	upper := formatRecordPrefix(bucket, key)
+	upper[len(upper)-1]++
+	err = c.visitRange(formatRecordPrefix(bucket, key), upper, func(group []record) error {
+		records = group
+		return nil
+	})
+	return records, err
+}
+
+func (c *recordTable) visitRange(lower, upper []byte, visit func([]record) error) (err error) {
+	iterator, err := c.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err
 	}

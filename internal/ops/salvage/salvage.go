@@ -37,6 +37,7 @@ import (
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/seal"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/ops/indexread"
 )
 
 // maxListedFailures bounds Report.Failures.
@@ -144,11 +145,11 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (report
 	}
 	defer func() { err = errors.Join(err, records.remove()) }()
 	s.records = records
-	if err := s.scanDisks(ctx, records); err != nil {
+	if err := s.scanDisks(ctx, index, records); err != nil {
 		return nil, err
 	}
 	s.unknownDiskCount = countUnknownDisks(s.readFormerNumberings(ctx), s.placementMap.GetMaxNodeID())
-	if err := s.markDeletedBlobs(ctx, records); err != nil {
+	if err := s.markDeletedBlobs(ctx, index, records); err != nil {
 		return nil, err
 	}
 	if err := s.markDroppedBlobs(ctx, records); err != nil {
@@ -192,16 +193,7 @@ func (s *salvager) loadCluster(ctx context.Context) (err error) {
 			"no data node has registered yet; start all of them, and wait until `photostore status` lists them")
 	}
 	s.report = Report{Buckets: []string{}, Failures: []string{}, UnreachableNodes: map[string]string{}}
-	var isImportRefused atomic.Bool
-	s.visitNodes(func(node *ring.Node) error {
-		// A node that fails this call can still be searched. A missing key is reported for each blob.
-		_, err := callNode(ctx, s, node, wire.MethodSyncDataKeys, &wire.SyncDataKeysRequest{DiskID: node.Disk})
-		if model.CodeOf(err) == model.CodeInvalidRequest {
-			isImportRefused.Store(true)
-		}
-		return nil
-	})
-	if isImportRefused.Load() {
+	if isRefused := s.importDataKeys(ctx); isRefused {
 		return errFormatLacksDataKeys
 	}
 	result, _, err := s.index.Query(ctx, indexquery.Query{Restores: true})
@@ -222,10 +214,24 @@ func (s *salvager) loadCluster(ctx context.Context) (err error) {
 	return err
 }
 
+// importDataKeys makes the nodes add their data keys to the index, whose format may refuse them.
+func (s *salvager) importDataKeys(ctx context.Context) (isRefused bool) {
+	var isImportRefused atomic.Bool
+	s.visitNodes(func(node *ring.Node) error {
+		// A node that fails this call can still be searched. A missing key is reported for each blob.
+		_, err := callNode(ctx, s, node, wire.MethodSyncDataKeys, &wire.SyncDataKeysRequest{DiskID: node.Disk})
+		if model.CodeOf(err) == model.CodeInvalidRequest {
+			isImportRefused.Store(true)
+		}
+		return nil
+	})
+	return isImportRefused.Load()
+}
+
 func readDataKeys(
-	ctx context.Context, index *metaclient.Client,
+	ctx context.Context, index indexread.Index,
 ) (map[model.DataKeyID]*model.DataKey, model.Lineage, error) {
-	result, state, err := index.Query(ctx, indexquery.Query{DataKeys: true})
+	result, state, err := indexread.RunQuery(ctx, index, indexquery.Query{DataKeys: true})
 	keys := map[model.DataKeyID]*model.DataKey{}
 	for _, key := range result.DataKeys {
 		keys[key.ID] = &key

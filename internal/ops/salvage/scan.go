@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"photostore/internal/cluster/indexquery"
-	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/ops/indexread"
 )
 
 const (
@@ -69,17 +69,18 @@ func (s *salvager) visitNodes(visit func(*ring.Node) error) {
 
 // scanDisks adds to the record table every stored blob that no version names, and every indexed blob that no
 // searched disk holds.
-func (s *salvager) scanDisks(ctx context.Context, records *recordTable) error {
+func (s *salvager) scanDisks(ctx context.Context, index indexread.Index, records *recordTable) error {
 	// An upload that was in progress at the backup has its first blobs among these.
 	unlinked := blobSet{}
-	err := walkUnlinkedBlobs(ctx, s.index, func(id model.BlobID, _ model.UploadID) { unlinked[id] = struct{}{} })
+	err := walkUnlinkedBlobs(ctx, index, func(id model.BlobID, _ model.UploadID) { unlinked[id] = struct{}{} })
 	if err != nil {
 		return err
 	}
 	partitionCount := s.placementMap.GetPartitionCount()
 	step := max(1, partitionCount/rangeCount)
 	for start := 0; start < partitionCount; start += step {
-		found, missing, err := s.scanRange(ctx, model.PartitionID(start), model.PartitionID(start+step), unlinked)
+		found, missing, err := s.scanRange(
+			ctx, index, model.PartitionID(start), model.PartitionID(start+step), unlinked)
 		if err != nil {
 			return err
 		}
@@ -101,9 +102,9 @@ func (s *salvager) scanDisks(ctx context.Context, records *recordTable) error {
 }
 
 func (s *salvager) scanRange(
-	ctx context.Context, start, end model.PartitionID, unlinked blobSet,
+	ctx context.Context, index indexread.Index, start, end model.PartitionID, unlinked blobSet,
 ) (found map[model.BlobID]*record, missing blobSet, err error) {
-	indexed, err := s.listIndexedBlobs(ctx, start, end)
+	indexed, err := listIndexedBlobs(ctx, index, start, end)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -190,9 +191,9 @@ func (s *salvager) readRecords(
 
 // walkUnlinkedBlobs passes a zero upload with a blob that is pending deletion, and with every blob from a
 // member of release 0.2.0.
-func walkUnlinkedBlobs(ctx context.Context, index *metaclient.Client, visit func(model.BlobID, model.UploadID)) error {
+func walkUnlinkedBlobs(ctx context.Context, index indexread.Index, visit func(model.BlobID, model.UploadID)) error {
 	for query := (&indexquery.UnlinkedBlobsQuery{}); ; {
-		result, _, err := index.Query(ctx, indexquery.Query{UnlinkedBlobs: query})
+		result, _, err := indexread.RunQuery(ctx, index, indexquery.Query{UnlinkedBlobs: query})
 		if err != nil {
 			return err
 		}
@@ -208,7 +209,7 @@ func walkUnlinkedBlobs(ctx context.Context, index *metaclient.Client, visit func
 	}
 }
 
-func (s *salvager) listIndexedBlobs(ctx context.Context, start, end model.PartitionID) (blobSet, error) {
+func listIndexedBlobs(ctx context.Context, index indexread.Index, start, end model.PartitionID) (blobSet, error) {
 	var pending []indexquery.Query
 	addQuery := func(partition model.PartitionID, from model.BlobID) {
 		pending = append(pending, indexquery.Query{
@@ -222,7 +223,7 @@ func (s *salvager) listIndexedBlobs(ctx context.Context, start, end model.Partit
 	for len(pending) > 0 {
 		queries := pending[:min(len(pending), pagesPerQuery)]
 		pending = pending[len(queries):]
-		results, _, err := s.index.QueryAll(ctx, queries)
+		results, _, err := index.QueryAll(ctx, queries)
 		if err != nil {
 			return nil, err
 		}
