@@ -23,21 +23,26 @@ uploads by their starts, and a proxy's clock could backdate an acknowledged writ
 | Count every wait for a streamed body as delay | A slow client would get 503 after any concurrent write of its key. Only a draining gateway does this |
 
 **Fix.** nginx's source shows one way to make it look at that close again: it checks its client when it starts an upstream request.
-The configuration marks a streamed upload with a header. At the end of the body the gateway answers with `X-Accel-Redirect` and a random token, and nginx
+The configuration marks each write with a header. At the end of the body the gateway answers with `X-Accel-Redirect` and a random token, and nginx
 returns the token on a second connection unless its client has left. Only then does the body end for the S3 handler. The second connection
 gets the response, and its close drops the write. No clock takes part. An older gateway ignores the header, and an older configuration does not send it.
 
 On real processes, 336 uploads of 0 to 300,000 bytes were abandoned during pauses of nginx, over HTTP and HTTPS, and their keys were deleted.
 Without the confirmation 38 returned. With it none did, in four runs. Three of those had Ethernet's segment size, reused connections and TLS alerts.
 
-**Cost.** One TCP handshake between nginx and a gateway for each write, and a second one for each streamed upload. An abandoned upload keeps its last blob
+**Wrong guess.** The first version confirmed only streamed uploads, although an earlier test had seen 4 of 12 smaller ones commit over HTTPS.
+When nginx ran for 1 ms between pauses of 150 ms, 30 of 60 such uploads of 3,000 to 99,000 bytes returned: on a reused TLS connection nginx sent them first, and closed the gateway's
+connection afterwards. With a confirmation for every body, none returned in two runs. Neither did a PUT without a body, which gets no confirmation,
+with headers of 600 to 30,000 bytes.
+
+**Cost.** One TCP handshake between nginx and a gateway for each write, and a second one if the write has a body. An abandoned upload keeps its last blob
 in the gateway's memory or spool for 10 s. An upload that its gateway does not read for 15 s gets 504. Each server of an upstream must be a single gateway.
 
 **Limits.** A draining gateway counts the delay from the header's arrival, so it misses a stall that begins between nginx's connect and that header.
-An earlier test saw 4 of 12 abandoned uploads below 100,000 bytes commit over HTTPS after a pause. Those are not streamed, and get no confirmation.
-None of the 1,200 such uploads in the five runs above committed. A close that has not yet reached nginx's host is unknown to any proxy.
+A close that has not yet reached nginx's host is unknown to any proxy.
 
-**Tests.** `TestNginxDropsAnUploadAbandonedDuringItsPause` and `TestNginxDropsAnUploadAbandonedDuringALinkStall` fail without the confirmation. They keep the faults
+**Tests.** `TestNginxDropsAnUploadAbandonedDuringItsPause`, `TestNginxDropsAnUploadAbandonedDuringALinkStall` and
+`TestNginxDropsASmallHTTPSUploadAbandonedDuringItsPause` fail without the confirmation. The first two keep the faults
 of the former known-bug tests, but a real gateway has replaced the listener that only watched the connection, and the key must not exist.
 `TestNginxCommitsASlowUploadAfterAConcurrentWrite`, `TestNginxSendsEachWriteOnANewConnection`, `TestNginxFailsAnUploadAfterItsSendTimeout`
 and `internal/gateway/confirmation_test.go` cover the rest.

@@ -27,3 +27,7 @@ afterwards, up to 332 got 503. `mayHaveBacklog` stops `DelayStart` until the soc
 
 The flag cannot be cleared earlier. Behind a full window, a request that has waited in the sender's buffer and one that was just written arrive as the same segments at the same times.
 The first may have been abandoned, and would then undo a later request. A refused write changes nothing, and a client with one request in flight per connection saw no refusal.
+
+**Failed attempt.** A build cleared the flag as soon as the window had room, and the known bug no longer showed. On real processes, one connection then queued 200 PUTs
+for a paused gateway, and another gateway deleted their keys 1 s later. After the pause, 134, 155 and 186 of the keys returned, with bodies of 2,000, 10,000 and 40,000 bytes.
+With the flag none did, so the build was dropped.

@@ -26,5 +26,6 @@ different clocks can get 503 until the slower clock has caught up with the faste
 A build that compared the dates of presigned URLs too refused the held PUT. But it also gave 503 to every attempt with an unused boto3 URL whose key was deleted after the signing, so it was dropped.
 Neither can it order the requests of two clocks, or dates less than 2 s apart. A new leader has no dates. Storing them would need a row for each
 write and client, which was not built. A proxy that forwards the close, as the shipped ones do, or `If-Match` covers all of these.
+The [confirmation that nginx gives](bug-nginx-hides-close.md) covers presigned uploads too, but needs the proxy's cooperation.
 
 **Tests.** `TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient`. `TestKnownBugPresignedPutThatAProxyDelayedRevivesNoObject` shows what remains.

@@ -11,9 +11,9 @@ import (
 	"photostore/internal/gateway/httpserver"
 )
 
-// nginx ignores a client's close that it learns of while it streams a body, and keeps the gateway's connection
-// open. It does check its client when it starts another upstream request. So an upload with confirmUploadHeader
-// ends only when nginx has confirmed it (invariant I6):
+// nginx ignores a client's close that it learns of while it streams a body, and can send a buffered body before
+// it handles one. It does check its client when it starts another upstream request. So an upload with
+// confirmUploadHeader ends only when nginx has confirmed it (invariant I6):
 //
 //  1. At the end of the body, the gateway answers with an internal redirect and a random token.
 //  2. nginx checks its client, and sends the token to the same gateway on a second connection.

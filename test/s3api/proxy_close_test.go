@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"bufio"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -103,7 +104,7 @@ func (s proxySetup) abandonUpload(header string, size int, beforeBody func()) {
 }
 
 // relayConnections connects each connection of listener to c's gateway until that closes it. It returns when
-// nginx opens no further one.
+// nginx opens no further one. It withholds a close that follows a request, as a further pause of nginx would.
 func (s proxySetup) relayConnections(listener net.Listener, c client) {
 	for timeout := harness.Timeout; ; timeout = 500 * time.Millisecond {
 		require.NoError(s.t, listener.(*net.TCPListener).SetDeadline(time.Now().Add(timeout)))
@@ -115,8 +116,9 @@ func (s proxySetup) relayConnections(listener net.Listener, c client) {
 		gateway, err := net.Dial("tcp", strings.TrimPrefix(c.endpoint, "http://"))
 		require.NoError(s.t, err)
 		go func() {
-			_, _ = io.Copy(gateway, proxy)
-			_ = gateway.(*net.TCPConn).CloseWrite()
+			if byteCount, _ := io.Copy(gateway, proxy); byteCount == 0 {
+				_ = gateway.(*net.TCPConn).CloseWrite()
+			}
 		}()
 		_, _ = io.Copy(proxy, gateway)
 		require.NoError(s.t, errors.Join(proxy.Close(), gateway.Close()))
@@ -139,19 +141,44 @@ func TestNginxDropsAnUploadAbandonedDuringALinkStall(t *testing.T) {
 	c.send("HEAD", "key", "").expectStatus(404)
 }
 
+func (s proxySetup) pauseNginx() (resume func()) {
+	text, err := os.ReadFile(filepath.Join(s.directory, "nginx.pid"))
+	require.NoError(s.t, err)
+	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	require.NoError(s.t, err)
+	require.NoError(s.t, unix.Kill(pid, unix.SIGSTOP))
+	require.NoError(s.t, unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED, nil))
+	return func() { require.NoError(s.t, unix.Kill(pid, unix.SIGCONT)) }
+}
+
 func TestNginxDropsAnUploadAbandonedDuringItsPause(t *testing.T) {
 	setup, listener := startNginxForListener(t)
 	c := startEnvironment(t, 0).newClient(t, "http")
-	setup.awaitEventLoop()
-	text, err := os.ReadFile(filepath.Join(setup.directory, "nginx.pid"))
+	var resume func()
+	setup.abandonUpload(c.formatUploadHeader(), 1000, func() { resume = setup.pauseNginx() })
+	resume()
+	setup.relayConnections(listener, c)
+	c.send("HEAD", "key", "").expectStatus(404)
+}
+
+// On a reused TLS connection, nginx sends a buffered body before it handles the client's close.
+func TestNginxDropsASmallHTTPSUploadAbandonedDuringItsPause(t *testing.T) {
+	setup, listener := startNginxForListener(t)
+	c := startEnvironment(t, 0).newClient(t, "http")
+	connection, err := tls.Dial("tcp", setup.httpsAddress, &tls.Config{InsecureSkipVerify: true})
 	require.NoError(t, err)
-	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	defer connection.Close()
+	go fmt.Fprint(connection, "HEAD /-/ready HTTP/1.1\r\nHost: proxy\r\n\r\n")
+	setup.relayConnections(listener, c)
+	response, err := http.ReadResponse(bufio.NewReader(connection), &http.Request{Method: http.MethodHead})
 	require.NoError(t, err)
-	setup.abandonUpload(c.formatUploadHeader(), 1000, func() {
-		require.NoError(t, unix.Kill(pid, unix.SIGSTOP))
-		require.NoError(t, unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED, nil))
-	})
-	require.NoError(t, unix.Kill(pid, unix.SIGCONT))
+	require.NoError(t, response.Body.Close())
+	resume := setup.pauseNginx()
+	header := strings.Replace(c.formatUploadHeader(), "Transfer-Encoding: chunked", "Content-Length: 3000", 1)
+	_, err = io.WriteString(connection, header+strings.Repeat("a", 3000))
+	require.NoError(t, err)
+	require.NoError(t, connection.NetConn().Close())
+	resume()
 	setup.relayConnections(listener, c)
 	c.send("HEAD", "key", "").expectStatus(404)
 }
