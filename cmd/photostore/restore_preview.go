@@ -25,6 +25,7 @@ type lossReport struct {
 	VersionCount     int64          `json:"versions"`
 	LostCount        int            `json:"without_bytes"`
 	RepairableCount  int            `json:"repairable"`
+	UnknownCount     int            `json:"unknown"`
 	UnreachableNodes []string       `json:"unreachable_nodes"`
 }
 
@@ -41,16 +42,16 @@ func printLosses(ctx context.Context, finder *salvage.RepairFinder, output *os.F
 			if err != nil {
 				return fmt.Errorf("search the disks for later copies: %w", err)
 			}
-			if repair.IsFound {
+			name := formatObjectName(version.Bucket, version.Object.Key)
+			switch {
+			case repair.IsFound:
 				report.RepairableCount++
-				continue
-			}
-			report.LostCount++
-			fmt.Fprintf(output, "no bytes: %s, version %s\n",
-				formatObjectName(version.Bucket, version.Object.Key), version.VersionID)
-			if repair.ReadError != nil {
-				fmt.Fprintf(output, "  A later upload of this key may have them, but is unreadable: %v\n",
-					repair.ReadError)
+			case repair.ReadError != nil:
+				report.UnknownCount++
+				fmt.Fprintf(output, "unknown: %s, version %s: %v\n", name, version.VersionID, repair.ReadError)
+			default:
+				report.LostCount++
+				fmt.Fprintf(output, "no bytes: %s, version %s\n", name, version.VersionID)
 			}
 		}
 		report.UnreachableNodes = slices.Sorted(maps.Keys(losses.UnreachableNodes))
@@ -64,6 +65,10 @@ func printLosses(ctx context.Context, finder *salvage.RepairFinder, output *os.F
 	if report.RepairableCount > 0 {
 		fmt.Fprintf(output, "`photostore finish-restore` repairs %d other versions from later copies.\n",
 			report.RepairableCount)
+	}
+	if report.UnknownCount > 0 {
+		fmt.Fprintf(output, "%d other versions may have lost them: their later copies, if any, are unreadable.\n",
+			report.UnknownCount)
 	}
 	if len(report.UnreachableNodes) > 0 {
 		fmt.Fprintf(output, "These data nodes did not answer, and may still hold some: %s.\n",

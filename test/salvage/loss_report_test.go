@@ -55,6 +55,9 @@ func TestRestoreListsExactlyTheObjectsThatFinishRestoreDrops(t *testing.T) {
 	const expected = "^(The archived log .*\n)?no bytes: photos/video0, version null\n1 of the 3 .*\n.* repairs 2 other"
 	require.Regexp(t, expected, c.Run("restore", "--dry-run", until, archive))
 	c.wipeMembers()
+	// No index has the new data key now.
+	require.Regexp(t, "unknown: photos/video1, .*data key .*\n0 of the 3 .*\n3 other versions may have lost",
+		c.Run("restore", "--dry-run", until, archive))
 	require.Regexp(t, expected, c.Run("restore", until, archive))
 	require.Contains(t, c.Run("finish-restore"), "Dropped 1 versions")
 	c.Run("open")
