@@ -26,5 +26,8 @@ records, and any rule is wrong for one history. Only reads that wait until the d
 **Failed attempt.** The gateway stored a blob without content after each commit, and the copy back required it. The test above then passed. But the index does not name that blob, so it was
 collected, and an acknowledged upload older than the grace period got 404 after the restore. Keeping the blob takes a second commit for each PUT, which was not built.
 
+**Second failed attempt.** With [a bounded second log](bug-changes-after-the-backup.md) on the witnesses, the test still failed. That log ends at the last acknowledged commit, and the upload follows it
+in both histories above.
+
 **Tests.** `TestUploadWhoseClientGotAnErrorReplacesNothing` and `TestCompletionThatTheRestoredIndexRefusesIsNotCopiedBack` in test/salvage, and
 `TestUploadThatTheKeptBranchMayHaveDeletedIsSuperseded` in internal/ops/salvage.

@@ -16,6 +16,7 @@ its last blob again with a new time, and salvage took a request's newest last bl
 250 ms of invariant I6. With 32 clients that wrote 100 kB to one key and no fault, 22, 2 and 11 of 640 PUTs got 503 in three runs, against none. It was removed, because it
 refuses plain use, whereas the swap needs the loss of the index, is reported and keeps both uploads. It did not cover completions, backdated writes or a delete between the commits.
 
-**Not tried.** A record of the order that the gateway stores after the commit. It [is collected](bug-failed-upload-copied-back.md) unless a second commit names it.
+**Second failed attempt.** The witnesses carried the order of the commits, in [a bounded second log](bug-changes-after-the-backup.md). No key of 300 was swapped, against 54 without it, but 58 were once the log
+no longer reached back to the backup. That page says why it was not adopted.
 
 **Tests.** `TestRestoreNamesAKeyWithConcurrentUploadsAndKeepsBoth` in test/salvage. `TestKnownBugRestoreSwapsConcurrentUploads` in internal/ops/salvage is expected to fail.

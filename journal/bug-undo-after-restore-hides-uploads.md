@@ -24,6 +24,8 @@ interval only became shorter: with the data nodes paused for about 30 ms, the un
 32 uploads of 4 MB from 16 clients left 4,110 MB in the cluster's directories instead of 666 MB. It was removed. No bound can be zero, since a blob is durable before its commit
 is proposed. An exact answer needs a record after the commit, which [is collected](bug-failed-upload-copied-back.md) unless a second commit names it.
 
+**Second failed attempt.** With [a bounded second log](bug-changes-after-the-backup.md) the test passed, because the version kept the time of its commit. That page says why it was not adopted.
+
 **Cost:** one lookup for each page of keys, and after a restore one for each version that is newer than the undo's time.
 
 ## Test
