@@ -38,7 +38,9 @@ with headers of 600 to 30,000 bytes.
 **Cost.** One TCP handshake between nginx and a gateway for each write, and a second one if the write has a body. An abandoned upload keeps its last blob
 in the gateway's memory or spool for 10 s. An upload that its gateway does not read for 15 s gets 504. Each server of an upstream must be a single gateway.
 
-**Limits.** A draining gateway counts the delay from the header's arrival, so it misses a stall that begins between nginx's connect and that header.
+**What remains.** A draining gateway is about to close its listeners, so it asks for no confirmation and counts the delay from the header's arrival.
+It misses a pause or stall that precedes the header: `TestKnownBugDrainingGatewayDropsAnUploadThatNginxHeld`. The last connection that it accepts can have
+no second one, and refusing such writes would fail requests in every rolling restart.
 A close that has not yet reached nginx's host is unknown to any proxy.
 
 **Tests.** `TestNginxDropsAnUploadAbandonedDuringItsPause`, `TestNginxDropsAnUploadAbandonedDuringALinkStall` and

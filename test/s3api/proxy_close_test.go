@@ -23,6 +23,7 @@ import (
 
 	"photostore/internal/cluster/metaclient"
 	"photostore/test/harness"
+	"photostore/test/knownbug"
 )
 
 func TestNginxSendsEachWriteOnANewConnection(t *testing.T) {
@@ -162,9 +163,7 @@ func TestNginxDropsAnUploadAbandonedDuringItsPause(t *testing.T) {
 }
 
 // On a reused TLS connection, nginx sends a buffered body before it handles the client's close.
-func TestNginxDropsASmallHTTPSUploadAbandonedDuringItsPause(t *testing.T) {
-	setup, listener := startNginxForListener(t)
-	c := startEnvironment(t, 0).newClient(t, "http")
+func abandonSmallHTTPSUpload(t *testing.T, setup proxySetup, listener net.Listener, c client) {
 	connection, err := tls.Dial("tcp", setup.httpsAddress, &tls.Config{InsecureSkipVerify: true})
 	require.NoError(t, err)
 	defer connection.Close()
@@ -180,7 +179,23 @@ func TestNginxDropsASmallHTTPSUploadAbandonedDuringItsPause(t *testing.T) {
 	require.NoError(t, connection.NetConn().Close())
 	resume()
 	setup.relayConnections(listener, c)
+}
+
+func TestNginxDropsASmallHTTPSUploadAbandonedDuringItsPause(t *testing.T) {
+	setup, listener := startNginxForListener(t)
+	c := startEnvironment(t, 0).newClient(t, "http")
+	abandonSmallHTTPSUpload(t, setup, listener, c)
 	c.send("HEAD", "key", "").expectStatus(404)
+}
+
+func TestKnownBugDrainingGatewayDropsAnUploadThatNginxHeld(t *testing.T) {
+	setup, listener := startNginxForListener(t)
+	c := startEnvironment(t, 0, "--drain-delay", "10m").newClient(t, "http")
+	require.NoError(t, unix.Kill(c.cluster.GetNode("gateway-1").PID, unix.SIGTERM))
+	defer c.cluster.Kill("gateway-1")
+	harness.WaitUntil(t, func() error { return checkStatus(c.sendToURL("GET", c.endpoint+"/-/ready", ""), 503) })
+	abandonSmallHTTPSUpload(t, setup, listener, c)
+	knownbug.ExpectFailure(t, checkStatus(c.send("HEAD", "key", ""), 404))
 }
 
 func TestNginxCommitsASlowUploadAfterAConcurrentWrite(t *testing.T) {
