@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -77,6 +78,32 @@ func TestMutationsThatWaitedForAPausedGatewayHaveNoLateEffect(t *testing.T) {
 		assert.Equal(t, "NoSuchKey", harness.GetErrorCode(err))
 		otherBucket.RequireObject("uploaded", uploaded)
 	}
+}
+
+func TestDelayedWriteRevivesNothingInARecreatedBucket(t *testing.T) {
+	cluster, bucket := startSmallCluster(t, harness.Options{})
+	unchangedBucket := cluster.OpenBucket(cluster.CreateBucket("unchanged").Name, "gateway-1")
+	client := cluster.OpenBucket(bucket.Name, "gateway-2").Client
+	cluster.Pause("gateway-1")
+	expectedStatuses := map[net.Conn]string{
+		sendWithoutReading(t, presignRequest(t, bucket, http.MethodPut, "key"), "photo"):          "503",
+		sendWithoutReading(t, presignRequest(t, unchangedBucket, http.MethodPut, "key"), "photo"): "200",
+	}
+	time.Sleep(3 * time.Second)
+	_, err := client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: &bucket.Name})
+	require.NoError(t, err)
+	_, err = client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucket.Name})
+	require.NoError(t, err)
+	cluster.Resume("gateway-1")
+
+	for connection, expectedStatus := range expectedStatuses {
+		statusLine, err := bufio.NewReader(connection).ReadString('\n')
+		require.NoError(t, err)
+		assert.Contains(t, statusLine, expectedStatus)
+	}
+	_, err = bucket.GetObject(t.Context(), "key")
+	assert.Equal(t, "NoSuchKey", harness.GetErrorCode(err))
+	require.NoError(t, bucket.PutObject(t.Context(), "key", nil), "a request that was sent after the pause")
 }
 
 func TestMutationsThatUndoNothingOutlastAPauseOfTheGateway(t *testing.T) {

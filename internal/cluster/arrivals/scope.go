@@ -26,12 +26,19 @@ const (
 	kindBucketContents
 	kindBucketName
 	kindSuspension
+	// kindBucketDeletion has the bucket's name, because a delayed request can reach a new bucket with that name.
+	kindBucketDeletion
 )
 
 func computeScope(kind scopeKind, id, number uint64, name string) Scope {
 	input := append(make([]byte, 0, 128), byte(kind))
 	input = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(input, id), number)
 	return Scope(xxhash.Sum64(append(input, name...)))
+}
+
+// ComputeDeletionScope returns the scope of a bucket's deletion, which any request for that name can undo.
+func ComputeDeletionScope(bucketName string) Scope {
+	return computeScope(kindBucketDeletion, 0, 0, bucketName)
 }
 
 // AppendOverwrittenScopes appends the scopes in which command can undo a change. It appends none if it
@@ -76,6 +83,8 @@ func AppendChangedScopes(scopes []Scope, command *indexcmd.Command) []Scope {
 		scopes = append(scopes, computePartsScope(upload), computeContentsScope(upload.Target.Bucket))
 	case command.CreateUpload != nil && !command.CreateUpload.Upload.IsInternal:
 		scopes = append(scopes, computeContentsScope(command.CreateUpload.Bucket))
+	case command.DeleteBucket != nil && command.DeletedBucketName != "":
+		scopes = append(scopes, ComputeDeletionScope(command.DeletedBucketName))
 	case command.UpdateBucket != nil:
 		scopes = append(scopes, computeContentsScope(command.UpdateBucket.Bucket))
 		if command.UpdateBucket.Versioning == model.VersioningSuspended {

@@ -52,7 +52,7 @@ func (c *Core) describeSigning(
 	if lag >= 0 && lag < signingResolution+MaxUndetectedDelay {
 		return
 	}
-	scopes := arrivals.AppendOverwrittenScopes(nil, &pending.command)
+	scopes := pending.listOverwrittenScopes()
 	for index := range scopes {
 		scopes[index] = scopes[index].Restrict(signing.Signer)
 	}

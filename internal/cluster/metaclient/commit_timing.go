@@ -30,12 +30,21 @@ func (c *Core) DescribeTiming(batch *CommitBatch) *arrivals.Timing {
 		c.describeSigning(timing, position, pending, scopes)
 		if reading := pending.conflictReading; reading != nil {
 			timing.Claims = append(timing.Claims, arrivals.Claim{
-				Position: position, Scopes: arrivals.AppendOverwrittenScopes(nil, &pending.command),
+				Position: position, Scopes: pending.listOverwrittenScopes(),
 				Cutoff: reading.leaderTime.AddLowerBound(pending.cutoff.Sub(reading.receivedAt)),
 			})
 		}
 	}
 	return timing
+}
+
+// listOverwrittenScopes returns the scopes in which the command can undo a change, or none if some are unknown.
+func (p *Proposal) listOverwrittenScopes() []arrivals.Scope {
+	scopes := arrivals.AppendOverwrittenScopes(nil, &p.command)
+	if len(scopes) == 0 || p.timing.BucketName == "" {
+		return scopes
+	}
+	return append(scopes, arrivals.ComputeDeletionScope(p.timing.BucketName))
 }
 
 // recordConflict reports whether the command is sent again. reading is nil if the leader grants no claims.

@@ -28,6 +28,21 @@ type RequestTiming struct {
 	Signing    Signing
 	// ConnectionID, unless zero, is shared by the requests of one connection, which are served in their order.
 	ConnectionID uint64
+	// BucketName is the bucket in the request's URL. Its commands have the ID that the name had after any delay.
+	BucketName string
+}
+
+// BucketRequester adds a BucketName to the timing of a Requester.
+type BucketRequester struct {
+	Requester
+	BucketName string
+}
+
+// GetTiming implements Requester.
+func (r BucketRequester) GetTiming() RequestTiming {
+	timing := r.Requester.GetTiming()
+	timing.BucketName = r.BucketName
+	return timing
 }
 
 // NoRequester is the Requester of a command that no S3 client can abandon.

@@ -142,6 +142,9 @@ func (h *Handler) serveRequest(r *request) (err error) {
 	if err != nil {
 		return err
 	}
+	if r.isMutation() {
+		r.requester = metaclient.BucketRequester{Requester: r.requester, BucketName: r.bucketName}
+	}
 	err = r.parseVersionParameter()
 	if err != nil {
 		return err
