@@ -76,3 +76,27 @@ func TestKnownBugSlowClockAtInitDelaysAnExpirationDate(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestForwardStepExpiresNothingThatWasWrittenWhileTheClockWasSlow(t *testing.T) {
+	t.Parallel()
+	f, bucket := newCorrectedClockFixture(t, -303*day)
+	f.commitWithClockOffset(3*day, f.buildPut(bucket, "ahead"))
+	f.runSingleMember(time.Minute, time.Second)
+	f.now = f.now.Add(43 * day)
+	f.runSingleMember(27*day, day/2)
+	require.Equal(t, 1, f.countVersions(bucket, "ahead"))
+	f.runSingleMember(6*day, day/2)
+	require.Zero(t, f.countVersions(bucket, "ahead"))
+}
+
+func TestWriteDuringABackwardClockStepDelaysNoRule(t *testing.T) {
+	t.Parallel()
+	f, bucket := newCorrectedClockFixture(t, 0)
+	f.now = f.now.Add(-300 * day)
+	f.runSingleMember(5*time.Second, time.Second)
+	f.commitWithClockOffset(300*day-time.Hour, f.buildPut(bucket, "ahead"))
+	f.now = f.now.Add(300 * day)
+	f.runSingleMember(33*day, day/2)
+	require.Zero(t, f.countVersions(bucket, "photo"))
+	require.Zero(t, f.countVersions(bucket, "ahead"))
+}

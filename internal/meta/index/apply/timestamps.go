@@ -14,8 +14,11 @@ const (
 
 // selectTimestamp returns the timestamp for the records of a batch whose client's clock read
 // clientTime. A slow clock would make them older than they are, and lifecycle rules would expire them
-// early, so the members' time replaces it.
+// early, so the members' time replaces it. It also records clientTime in SingleClock.
 func (t *Transaction) selectTimestamp(clientTime int64) int64 {
+	if t.SingleClock != nil {
+		t.SingleClock = t.SingleClock.AddTimestamp(clientTime)
+	}
 	switch {
 	case t.Format >= model.Format4:
 		return max(clientTime, t.MinTimestamp, t.LeaderTime)

@@ -65,6 +65,25 @@ func (c *SingleClock) AddReading(reading, elapsed, gatewayTime int64) *SingleClo
 	return next
 }
 
+// AddTimestamp returns the clock after a write. A timestamp beyond maxGatewayClockLead gets a limit of its own,
+// or the next forward step would measure it at MaxTime.
+func (c *SingleClock) AddTimestamp(timestamp int64) *SingleClock {
+	lead, tolerance := maxGatewayClockLead.Milliseconds(), gatewayTimeTolerance.Milliseconds()
+	coversTimestamp := func(limit AgeLimit) bool {
+		return limit.Start <= timestamp && timestamp < limit.End && limit.Time <= timestamp+tolerance
+	}
+	if timestamp < c.Time+lead || timestamp >= c.MaxTime || slices.ContainsFunc(c.Limits, coversTimestamp) {
+		return c
+	}
+	next := *c
+	next.Limits = slices.Concat(c.Limits,
+		[]AgeLimit{{Start: timestamp - tolerance, End: timestamp + lead, Time: timestamp}})
+	if len(next.Limits) > maxAgeLimitCount {
+		next.Limits = mergeClosestLimits(next.Limits)
+	}
+	return &next
+}
+
 // mergeClosestLimits replaces the two limits whose times differ least by one that is as strict as both.
 func mergeClosestLimits(limits []AgeLimit) []AgeLimit {
 	slices.SortStableFunc(limits, func(a, b AgeLimit) int { return cmp.Compare(a.Time, b.Time) })
