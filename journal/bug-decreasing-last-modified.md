@@ -12,6 +12,6 @@ version from a faster clock it takes the next whole second, since conditions com
 a hot key would gain a second for each. It happens once in each second of the uptime.
 
 **Cost.** Three header fields. A key that a fast gateway wrote keeps a time in the future until the clocks reach it. Two writes within about a second can
-still have equal dates, and a delete without versioning leaves no predecessor.
+still have equal dates. A [deleted predecessor](bug-deleted-date-is-forgotten.md) needed a further fix.
 
 **Tests.** `TestOverwriteGetsALaterSecondWhateverTheGatewaysClocks` and `TestTimestampOfAHotKeyDoesNotOutrunTheClocks`.

@@ -2,6 +2,7 @@ package index
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,4 +28,28 @@ func TestDeletedObjectSharesItsDateOnlyWithItsOwnKey(t *testing.T) {
 			f.requireCommit(buildDelete(bucket, key, model.LatestVersion))
 		}
 	}
+}
+
+func TestRemovalOfAnOlderVersionKeepsTheHiddenDate(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled})
+	first := f.requireCommit(f.buildPut(bucket, "photo"))
+	f.now = f.now.Add(time.Second)
+	second := f.requireCommit(f.buildPut(bucket, "photo"))
+	f.requireCommit(buildDelete(bucket, "photo", second.Version))
+	f.requireCommit(buildDelete(bucket, "photo", first.Version))
+	require.Equal(t, second.ModifiedAt, f.requireCommit(f.buildPut(bucket, "photo")).ModifiedAt)
+	require.True(t, f.resolveObject("photos", "photo", model.LatestVersion).SharesDate)
+}
+
+func TestNewObjectIsNotDatedBeforeADeletedOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	deletedDate := f.commitWithClockOffset(time.Hour, f.buildPut(bucket, "photo"))
+	f.requireCommit(buildDelete(bucket, "photo", model.LatestVersion))
+	require.Equal(t, deletedDate.Unix(), f.commitWithClockOffset(0, f.buildPut(bucket, "photo")).Unix())
+	require.True(t, f.resolveObject("photos", "photo", model.LatestVersion).SharesDate)
+	require.Equal(t, f.now.Unix(), f.commitWithClockOffset(0, f.buildPut(bucket, "other")).Unix())
 }

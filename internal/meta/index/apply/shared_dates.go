@@ -46,12 +46,12 @@ func (t *Transaction) recordHiddenDate(key keyState) {
 	if t.Format < model.Format4 || key.current == nil {
 		return
 	}
-	date := key.current.ModifiedAt / millisecondsPerSecond
-	if date < t.selectTimestamp(0)/millisecondsPerSecond {
+	date, minDate := key.current.ModifiedAt/millisecondsPerSecond, t.selectTimestamp(0)/millisecondsPerSecond
+	if date < minDate {
 		return
 	}
-	if row := t.ReadHiddenDate(key.ObjectKey); !row.MatchesKey(key.ObjectKey, date) {
-		t.setRow(rows.EncodeHiddenDateKey(key.ObjectKey), row.EncodeWithKey(key.ObjectKey, date))
+	if row := t.ReadHiddenDate(key.ObjectKey); row.GetDate(key.ObjectKey) < date {
+		t.setRow(rows.EncodeHiddenDateKey(key.ObjectKey), row.EncodeWithKey(key.ObjectKey, date, minDate))
 		t.MaxHiddenDate = max(t.MaxHiddenDate, date)
 	}
 }

@@ -1,37 +1,61 @@
 package rows
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"photostore/internal/cluster/indexcmd"
 )
 
-// maxHiddenHashCount bounds a row of TableHiddenDate, and is part of the format. A full row matches every key.
+// maxHiddenHashCount bounds a row of TableHiddenDate, and is part of the format.
 const maxHiddenHashCount = 16
 
-// HiddenDate describes the last objects of one slot that were deleted so soon that a new version could get their date.
+// HiddenDate describes the objects of one slot that were deleted so soon that a new version could get their date,
+// or an earlier one. Dates are in seconds since the Unix epoch.
 type HiddenDate struct {
-	// date is in seconds since the Unix epoch.
-	date   int64
-	hashes []ChangeHash
+	// overflowDate is the highest date among the entries that maxHiddenHashCount has evicted.
+	overflowDate int64
+	// entries is sorted by date, and has each hash at most once.
+	entries []hiddenEntry
 }
 
-// MatchesKey reports whether an object of target with that date may have been deleted.
-func (h HiddenDate) MatchesKey(target indexcmd.ObjectKey, date int64) bool {
-	return h.date == date &&
-		(len(h.hashes) >= maxHiddenHashCount || slices.Contains(h.hashes, HashChange(target.Bucket, target.Key)))
+type hiddenEntry struct {
+	hash ChangeHash
+	date int64
 }
 
-// EncodeWithKey returns the value of a row that matches target and date, and the keys that h matches for date.
-func (h HiddenDate) EncodeWithKey(target indexcmd.ObjectKey, date int64) []byte {
-	value := binary.AppendUvarint(nil, uint64(date))
-	if h.date == date {
-		for _, hash := range h.hashes {
-			value = binary.AppendUvarint(value, uint64(hash))
+// GetDate returns the highest date of target's deleted objects, or zero if the row has no entry for it.
+func (h HiddenDate) GetDate(target indexcmd.ObjectKey) int64 {
+	for _, entry := range h.entries {
+		if entry.hash == HashChange(target.Bucket, target.Key) {
+			return entry.date
 		}
 	}
-	return binary.AppendUvarint(value, uint64(HashChange(target.Bucket, target.Key)))
+	return 0
+}
+
+// MatchesKey reports whether an object of target with that date or a later one may have been deleted.
+func (h HiddenDate) MatchesKey(target indexcmd.ObjectKey, date int64) bool {
+	return date <= max(h.overflowDate, h.GetDate(target))
+}
+
+// EncodeWithKey returns the value of a row that has date for target, and the other entries of h from minDate on.
+func (h HiddenDate) EncodeWithKey(target indexcmd.ObjectKey, date, minDate int64) []byte {
+	hash := HashChange(target.Bucket, target.Key)
+	entries := slices.DeleteFunc(slices.Clone(h.entries),
+		func(entry hiddenEntry) bool { return entry.hash == hash || entry.date < minDate })
+	entries = append(entries, hiddenEntry{hash, date})
+	slices.SortStableFunc(entries, func(a, b hiddenEntry) int { return cmp.Compare(a.date, b.date) })
+	overflowDate := h.overflowDate
+	if len(entries) > maxHiddenHashCount {
+		overflowDate, entries = max(overflowDate, entries[0].date), entries[1:]
+	}
+	value := binary.AppendUvarint(nil, uint64(overflowDate))
+	for _, entry := range entries {
+		value = binary.AppendUvarint(binary.AppendUvarint(value, uint64(entry.hash)), uint64(entry.date))
+	}
+	return value
 }
 
 // EncodeHiddenDateKey returns the key of target's row in TableHiddenDate. Object keys share these rows,
@@ -47,10 +71,12 @@ func (r *Reader) ReadHiddenDate(target indexcmd.ObjectKey) (row HiddenDate) {
 		return row
 	}
 	number, value := r.DecodeUvarint(value)
-	row.date = int64(number)
+	row.overflowDate = int64(number)
 	for len(value) > 0 {
-		number, value = r.DecodeUvarint(value)
-		row.hashes = append(row.hashes, ChangeHash(number))
+		var hash, date uint64
+		hash, value = r.DecodeUvarint(value)
+		date, value = r.DecodeUvarint(value)
+		row.entries = append(row.entries, hiddenEntry{ChangeHash(hash), int64(date)})
 	}
 	return row
 }
