@@ -207,6 +207,9 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt
 		for name := range isAdded {
 			u.restartDeletionDelay(name, mayHaveReturned[name])
 		}
+		if s.Position.Index < s.LostIndex {
+			s.LostSequence = u.counters.LastSequence
+		}
 		s.Position = page.End
 		if page.IsCurrent {
 			s.FollowedAt = requestedAt.UnixMilli()
@@ -238,6 +241,7 @@ func (m *mirror) restartAtEndOfLog(ctx context.Context, isRestored bool) error {
 		s.ScanOverwrittenAfter = min(s.ScanOverwrittenAfter, restoredTime-maxClockSkew.Milliseconds())
 		m.recordBuckets(s, u, sources)
 		s.Lineage, s.Position, s.FollowedAt = sourceState.Lineage, sourceState.Witness, startedAt.UnixMilli()
+		s.LostIndex = 0 // The scan covers those entries.
 		s.GapEndedAt = time.Now().UnixMilli()
 		s.LostVersionCount = min(s.LostVersionCount, sourceState.LostVersionCount) // A restore can lower it.
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/fsync"
+	"photostore/internal/cluster/indexquery"
 )
 
 const (
@@ -27,7 +28,8 @@ const (
 func AcceptSource(directory string) error {
 	err := os.Rename(filepath.Join(directory, HeldKeysFile), filepath.Join(directory, acceptedFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("no mirror in %s holds changes back: it has no file %s", directory, HeldKeysFile)
+		return fmt.Errorf("no mirror in %s holds changes back, or they are already accepted: it has no file %s",
+			directory, HeldKeysFile)
 	}
 	return err
 }
@@ -42,7 +44,7 @@ func (m *mirror) beginHold(reason string) error {
 	// while any of its changes is still held.
 	var err error
 	acceptedPath := filepath.Join(m.Directory, acceptedFile)
-	if _, counts := m.queue.getState(); counts.TaskCounts[laneHeld] > 0 {
+	if stored, counts := m.queue.getState(); counts.TaskCounts[laneHeld] > 0 || stored.HoldReason != "" {
 		err = os.Rename(acceptedPath, filepath.Join(m.Directory, HeldKeysFile))
 	} else {
 		err = os.Remove(acceptedPath)
@@ -58,14 +60,43 @@ func (m *mirror) beginHold(reason string) error {
 
 // holdForLostVersions begins a hold, because the destination may have the last copy of a version that the source
 // has dropped. It returns the new state.
-func (m *mirror) holdForLostVersions(lostVersionCount int64) (state, error) {
+func (m *mirror) holdForLostVersions(source *indexquery.State) (state, error) {
 	err := m.beginHold("the source has dropped versions whose bytes it had lost")
 	if err == nil {
-		err = m.queue.updateState(
-			func(s *state, _ *update) { s.LostVersionCount = max(s.LostVersionCount, lostVersionCount) })
+		err = m.queue.updateState(func(s *state, u *update) {
+			if s.followsHistory(source) && source.LostVersionCount > s.LostVersionCount {
+				s.LostVersionCount = source.LostVersionCount
+				s.LostIndex, s.LostSequence = max(source.Index, source.Witness.Index), u.counters.LastSequence
+			}
+		})
 	}
 	stored, _ := m.queue.getState()
 	return stored, err
+}
+
+// readComparison is getState, and reports whether a scan or a dropped version may still add a key to HeldKeysFile.
+func (q *queue) readComparison() (_ state, _ counters, isComparing bool, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.state.hasUnfinishedScan(q.counters) || q.state.Position.Index < q.state.LostIndex {
+		return q.state, q.counters, true, nil
+	}
+	tasks, err := q.readDueTasks(laneChanges, q.floors[laneChanges], 1)
+	return q.state, q.counters, len(tasks) > 0 && tasks[0].sequence <= q.state.LostSequence, err
+}
+
+// revokeEarlyAcceptance precedes each new line of HeldKeysFile, under holdMutex. An acceptance covers only a
+// complete comparison, so the operator must repeat one that the comparison has outdated.
+func (m *mirror) revokeEarlyAcceptance() error {
+	if _, _, isComparing, err := m.queue.readComparison(); !isComparing {
+		return err
+	}
+	err := os.Rename(filepath.Join(m.Directory, acceptedFile), filepath.Join(m.Directory, HeldKeysFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	m.Logger.Warn("the comparison has listed a further change since `photostore mirror accept`; run it again")
+	return errors.Join(err, fsync.SyncDirectory(vfs.Default, m.Directory))
 }
 
 // recordHeldChange tells the operator what the mirror would do to a key.
@@ -82,6 +113,9 @@ func (m *mirror) recordHeldChange(name objectName, action string) error {
 		m.unknownKeys = map[objectName]bool{}
 	}
 	m.unknownKeys[name] = action == unknownAction
+	if err := m.revokeEarlyAcceptance(); err != nil {
+		return err
+	}
 	line, err := json.Marshal(map[string]string{"bucket": name.Bucket, "key": name.Key, "action": action})
 	return errors.Join(err, m.appendHeldKeys(append(line, '\n')))
 }
@@ -105,7 +139,7 @@ func (m *mirror) appendHeldKeys(lines []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// endAcceptedHold releases laneHeld if the operator has called AcceptSource.
+// endAcceptedHold releases laneHeld if the operator has called AcceptSource, and the comparison has ended.
 func (m *mirror) endAcceptedHold() error {
 	m.holdMutex.Lock()
 	defer m.holdMutex.Unlock()
@@ -114,6 +148,9 @@ func (m *mirror) endAcceptedHold() error {
 	}
 	if _, err := os.Stat(filepath.Join(m.Directory, acceptedFile)); err != nil {
 		return m.appendHeldKeys(nil) // AcceptSource needs the file, which the operator may have moved.
+	}
+	if _, _, isComparing, err := m.queue.readComparison(); err != nil || isComparing {
+		return err
 	}
 	m.Logger.Info("the operator has accepted the source, so the mirror applies the held changes")
 	err := m.queue.updateState(func(s *state, u *update) {

@@ -57,6 +57,10 @@ type mockSites struct {
 	editResolution func(*metaclient.Resolution)
 	// interceptRequest, unless nil, runs under mutex and reports whether it has written the response.
 	interceptRequest func(http.ResponseWriter, *http.Request) bool
+	// configureMirror, unless nil, runs before each start.
+	configureMirror       func(*mirror)
+	lostVersionCount      int64
+	isSourceBucketDeleted bool
 }
 
 func (s *mockSites) runLocked(action func()) {
@@ -92,6 +96,10 @@ func (s *mockSites) Resolve(_ context.Context, _, _, key string, _ model.Version
 	defer s.mutex.Unlock()
 	resolution := metaclient.Resolution{Bucket: mockSourceBucket, State: &indexquery.State{Format: model.Format3}}
 	resolution.State.Witness.Index = model.LogIndex(len(s.log))
+	resolution.State.LostVersionCount = s.lostVersionCount
+	if s.isSourceBucketDeleted {
+		resolution.Bucket = nil
+	}
 	if content, exists := s.source[key]; exists {
 		resolution.Object = &model.Object{
 			Key: content, Size: int64(len(content)), MD5: md5.Sum([]byte(content)), ModifiedAt: s.changeTimes[key],
@@ -194,6 +202,9 @@ func (s *mockSites) startMirror(t *testing.T, directory string, deleteDelay time
 		Buckets: map[string]string{"photos": "photos"}, Concurrency: 4, Logger: slog.New(slog.DiscardHandler),
 	})
 	m.destination.httpClient.Transport = s
+	if s.configureMirror != nil {
+		s.configureMirror(m)
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { assert.NoError(t, m.run(ctx)) })

@@ -76,7 +76,7 @@ func (m *mirror) commitReport(ctx context.Context, report model.MirrorReport) er
 
 func (m *mirror) buildReport() (model.MirrorReport, error) {
 	oldestChange, err := m.queue.findOldestChange()
-	stored, counts := m.queue.getState()
+	stored, counts, isComparing, comparisonErr := m.queue.readComparison()
 	if stored.hasUnfinishedScan(counts) {
 		oldestChange = min(oldestChange, stored.ScanCoversAfter)
 	}
@@ -85,7 +85,7 @@ func (m *mirror) buildReport() (model.MirrorReport, error) {
 		Name: m.Name, Destination: m.Destination.Endpoint, Directory: m.Directory, CurrentAt: oldestChange,
 		PendingCount: taskCounts[laneChanges], FailedCount: taskCounts[laneRetries],
 		DelayedCount: counts.deletionCount, HeldCount: taskCounts[laneHeld], HoldReason: stored.HoldReason,
-		IsScanning: stored.hasUnfinishedScan(counts), ErasedUntil: stored.ErasedUntil,
+		IsScanning: isComparing, ErasedUntil: stored.ErasedUntil,
 		RecheckCount: taskCounts[laneRechecks],
 	}
 	for name, targetName := range m.Buckets {
@@ -100,7 +100,7 @@ func (m *mirror) buildReport() (model.MirrorReport, error) {
 		words := strings.Fields(strings.ToValidUTF8(last.message, "?"))
 		report.LastError = fmt.Sprintf("%.400s", strings.Join(words, " "))
 	}
-	return report, err
+	return report, errors.Join(err, comparisonErr)
 }
 
 // countObjects returns zero if the source does not answer, since it only scales the progress.

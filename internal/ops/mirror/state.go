@@ -31,6 +31,10 @@ type state struct {
 	ScanOverwrittenAfter int64 `cbor:"11,keyasint,omitempty"`
 	// TargetRestoredAt is the time at which the current hold last detected a restore of the destination, or zero.
 	TargetRestoredAt int64 `cbor:"12,keyasint,omitempty"`
+	// LostIndex follows every log entry that LostVersionCount counts. Once Position has reached it, the tasks of
+	// those entries have sequence numbers up to LostSequence.
+	LostIndex    model.LogIndex `cbor:"13,keyasint,omitempty"`
+	LostSequence uint64         `cbor:"14,keyasint,omitempty"`
 }
 
 type bucketState struct {

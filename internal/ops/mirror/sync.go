@@ -196,7 +196,7 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 	if err != nil {
 		return 0, err
 	}
-	if err := s.requireRecentLineage(ctx, resolution.Bucket); err != nil {
+	if err := s.requireRecentLineage(ctx, s.name.Bucket); err != nil {
 		return 0, err
 	}
 	// A hold begins before the stored lineage changes.
@@ -205,11 +205,11 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 		return 0, errOtherLineage
 	}
 	if resolution.State.LostVersionCount > stored.LostVersionCount {
-		if stored, err = s.holdForLostVersions(resolution.State.LostVersionCount); err != nil {
+		if stored, err = s.holdForLostVersions(resolution.State); err != nil {
 			return 0, err
 		}
 	}
-	ctx = s.guardWrites(ctx, resolution.Bucket, stored)
+	ctx = s.guardWrites(ctx, s.name.Bucket, stored)
 	if s.delayedAt, err = s.queue.readDeletion(s.name); err != nil {
 		return 0, err
 	}

@@ -39,8 +39,11 @@ func (m *mirror) runTargetChecks(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for name, source := range sources {
-			err := cmp.Or(m.checkLineage(ctx, source), m.repairTarget(ctx, source, samples[name]))
+		for name := range m.Buckets {
+			err := m.checkLineage(ctx, name)
+			if source := sources[name]; source != nil {
+				err = cmp.Or(err, m.repairTarget(ctx, source, samples[name]))
+			}
 			if err != nil && ctx.Err() == nil {
 				m.recordFailure(fmt.Errorf("check the destination bucket %s: %w", m.Buckets[name], err))
 			}

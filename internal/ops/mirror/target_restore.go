@@ -20,53 +20,62 @@ const (
 )
 
 // requireRecentLineage precedes each attempt and write, so that none reaches a restored destination before its hold.
-func (m *mirror) requireRecentLineage(ctx context.Context, source *model.Bucket) error {
-	if stored, _ := m.queue.getState(); source == nil || stored.Buckets[source.Name].TargetLineage == "" {
+func (m *mirror) requireRecentLineage(ctx context.Context, name string) error {
+	if stored, _ := m.queue.getState(); stored.Buckets[name].TargetLineage == "" {
 		return nil
 	}
-	checkedAt, isChecked := m.lineageCheckTimes.Load(source.Name)
+	checkedAt, isChecked := m.lineageCheckTimes.Load(name)
 	if isChecked && time.Since(checkedAt.(time.Time)) < lineageLifetime {
 		return nil
 	}
-	return m.checkLineage(ctx, source)
+	return m.checkLineage(ctx, name)
 }
 
-// checkLineage begins a hold and restarts the scan of source if its destination is a photostore that was restored.
-func (m *mirror) checkLineage(ctx context.Context, source *model.Bucket) error {
-	_, err, _ := m.lineageChecks.Do(source.Name, func() (any, error) {
-		lineage, err := m.destination.readLineageHedged(ctx, m.Buckets[source.Name])
+// checkLineage begins a hold and a scan if the destination of the source bucket name is a photostore that was restored.
+func (m *mirror) checkLineage(ctx context.Context, name string) error {
+	_, err, _ := m.lineageChecks.Do(name, func() (any, error) {
+		lineage, err := m.destination.readLineageHedged(ctx, m.Buckets[name])
 		if isRefusal(err) {
 			return nil, nil // repairTarget handles a missing bucket, and reports a refused access key.
 		} else if lineage == "" {
 			return nil, err
 		}
 		stored, _ := m.queue.getState()
-		if previous := stored.Buckets[source.Name].TargetLineage; previous != lineage {
-			if err := m.recordLineage(source, lineage, previous != ""); err != nil {
+		if previous := stored.Buckets[name].TargetLineage; previous != lineage {
+			if err := m.recordLineage(ctx, name, previous, lineage); err != nil {
 				return nil, err
 			}
 		}
-		m.lineageCheckTimes.Store(source.Name, time.Now())
+		m.lineageCheckTimes.Store(name, time.Now())
 		return nil, nil
 	})
 	return err
 }
 
-func (m *mirror) recordLineage(source *model.Bucket, lineage string, isRestored bool) error {
+func (m *mirror) recordLineage(ctx context.Context, name, previous, lineage string) error {
+	setLineage := func(bucket *bucketState) { bucket.TargetLineage = lineage }
+	if previous == "" {
+		return m.queue.updateState(func(s *state, _ *update) { s.editBucket(name, setLineage) })
+	}
+	sources, _, err := m.readBuckets(ctx)
+	if err != nil {
+		return err
+	}
 	// A fail-over revokes the access key, and a restore can make it valid again.
-	if isRestored {
-		if err := m.beginHold("the destination was restored"); err != nil {
-			return err
-		}
+	if err := m.beginHold("the destination was restored"); err != nil {
+		return err
 	}
 	return m.queue.updateState(func(s *state, u *update) {
-		s.editBucket(source.Name, func(bucket *bucketState) { bucket.TargetLineage = lineage })
-		if isRestored {
-			m.Logger.Warn("the destination was restored, so the mirror compares every key again",
-				"bucket", m.Buckets[source.Name])
-			s.restartScan(u, source.Name, source.CreatedAt)
-			s.ErasedUntil, s.TargetRestoredAt = 0, time.Now().UnixMilli()
+		// The lineage belongs to the destination's cluster, so one hold covers all its buckets.
+		for restoredName, bucket := range s.Buckets {
+			if bucket.TargetLineage == previous {
+				m.Logger.Warn("the destination was restored, so the mirror compares every key again",
+					"bucket", m.Buckets[restoredName])
+				s.editBucket(restoredName, setLineage)
+				s.restartScan(u, restoredName, findOldestCreation(sources))
+			}
 		}
+		s.ErasedUntil, s.TargetRestoredAt = 0, time.Now().UnixMilli()
 	})
 }
 

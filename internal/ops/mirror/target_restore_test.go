@@ -125,7 +125,7 @@ func TestLineageCheckDoesNotWaitForAHungConnection(t *testing.T) {
 		s.setTargetLineage("1")
 		m.destination.httpClient.Transport = &hangingTransport{next: s}
 		startedAt := time.Now()
-		require.NoError(t, m.checkLineage(t.Context(), mockSourceBucket))
+		require.NoError(t, m.checkLineage(t.Context(), mockSourceBucket.Name))
 		require.Less(t, time.Since(startedAt), time.Second)
 	})
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-
-	"photostore/internal/cluster/model"
 )
 
 var errHoldStarted = errors.New("a hold has begun since the start of the attempt")
@@ -15,9 +13,9 @@ type writeGuardKey struct{}
 
 // guardWrites returns a context whose writes fail if a hold has begun since initial. An attempt can wait for any
 // duration between its decision and its requests.
-func (m *mirror) guardWrites(ctx context.Context, source *model.Bucket, initial state) context.Context {
+func (m *mirror) guardWrites(ctx context.Context, bucket string, initial state) context.Context {
 	return context.WithValue(ctx, writeGuardKey{}, func() error {
-		if err := m.requireRecentLineage(ctx, source); err != nil {
+		if err := m.requireRecentLineage(ctx, bucket); err != nil {
 			return err
 		}
 		current, _ := m.queue.getState()

@@ -1,0 +1,86 @@
+package mirror
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestAcceptanceCoversOnlyListedChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		s.changeAndWait("lost", "last copy")
+		s.runLocked(func() { s.writeStatus = http.StatusServiceUnavailable })
+		for index := range 2 * m.Concurrency {
+			s.changeSource(fmt.Sprint("backlog", index), "content")
+		}
+		s.runLocked(func() { s.lostVersionCount++ })
+		s.changeAndWait("lost", "")
+		s.runLocked(func() { assert.True(t, s.report.IsScanning) })
+
+		require.NoError(t, AcceptSource(m.Directory))
+		time.Sleep(time.Minute)
+		s.runLocked(func() { s.writeStatus = 0 })
+		time.Sleep(time.Minute)
+		s.runLocked(func() {
+			require.Contains(t, s.destination, "lost")
+			require.False(t, s.report.IsScanning)
+		})
+		lines, err := os.ReadFile(filepath.Join(m.Directory, HeldKeysFile))
+		require.NoError(t, err)
+		require.Contains(t, string(lines), `"key":"lost"`)
+
+		require.NoError(t, AcceptSource(m.Directory))
+		time.Sleep(time.Minute)
+		s.runLocked(func() { require.Equal(t, s.source, s.destination) })
+	})
+}
+
+func TestRestoreIsDetectedWithoutTheSourceBucket(t *testing.T) {
+	for name, isDeletePending := range map[string]bool{"pending delete": true, "revived object": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, _, stop := startMockMirror(t, 0)
+				defer stop()
+				s.setTargetLineage("1")
+				s.changeAndWait("photo", "content")
+				s.runLocked(func() { s.isUnreachable, s.isSourceBucketDeleted = isDeletePending, true })
+				s.changeAndWait("photo", "")
+				s.setTargetLineage("2")
+				s.runLocked(func() { s.isUnreachable, s.destination["photo"] = false, "content" })
+				time.Sleep(2 * targetCheckInterval)
+				s.runLocked(func() {
+					require.Contains(t, s.destination, "photo")
+					require.NotEmpty(t, s.report.HoldReason)
+				})
+			})
+		})
+	}
+}
+
+func TestOneHoldCoversEveryBucketOfARestoredDestination(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &mockSites{
+			destination: map[string]string{}, configureMirror: func(m *mirror) { m.Buckets["avatars"] = "avatars" },
+		}
+		s.setTargetLineage("1")
+		m, stop := s.startMirror(t, t.TempDir(), 0)
+		defer stop()
+		s.setTargetLineage("2")
+		require.NoError(t, m.checkLineage(t.Context(), "photos"))
+		time.Sleep(targetCheckInterval / 2)
+		require.NoError(t, AcceptSource(m.Directory))
+		time.Sleep(2 * targetCheckInterval)
+		stored, _ := m.queue.getState()
+		require.Empty(t, stored.HoldReason)
+		require.Equal(t, "2", stored.Buckets["avatars"].TargetLineage)
+	})
+}
