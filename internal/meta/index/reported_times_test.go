@@ -26,3 +26,13 @@ func TestFastClocksHideNoAge(t *testing.T) {
 		{Name: "second", ReportedAt: present.UnixMilli(), CurrentAt: expected, ErasedUntil: expected},
 	}, f.ListMirrors())
 }
+
+func TestMirrorReportReturnsTheSourceClock(t *testing.T) {
+	f := newFixture(t, 1)
+	present := f.now.UnixMilli()
+	f.now = f.now.Add(time.Hour)
+	report := model.MirrorReport{Name: "second", ReportedAt: present, CurrentAt: present, ErasedUntil: present}
+	command := indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{Report: report, UsesSourceClock: true}}
+	require.Equal(t, present, f.requireCommit(command).ModifiedAt)
+	require.Equal(t, []model.MirrorReport{report}, f.ListMirrors())
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -17,7 +16,9 @@ import (
 // checkDeletionDue reports whether the key, which is absent in source, has been so for Config.DeleteDelay.
 // It updates keySync.delayedAt.
 func (s *keySync) checkDeletionDue(ctx context.Context, source *indexquery.State) (bool, error) {
-	isDue := func() bool { return s.delayedAt != 0 && time.Since(time.UnixMilli(s.delayedAt)) >= s.DeleteDelay }
+	isDue := func() bool {
+		return s.delayedAt != 0 && s.queue.clock.readEarliest()-s.delayedAt >= s.DeleteDelay.Milliseconds()
+	}
 	if !isDue() {
 		return false, nil
 	}
@@ -56,7 +57,7 @@ func (u *update) hasDeletion(name objectName) bool {
 // delayDeletion adds a task for the delay that began at delayedAt, or for a new one if that is zero.
 func (u *update) delayDeletion(added task, delayedAt int64) {
 	if !u.hasDeletion(added.Name) {
-		delayedAt = time.Now().UnixMilli()
+		delayedAt = u.queue.clock.readLatest()
 		u.setRow(added.Name.encodeRowKey(rowDeletion), delayedAt)
 		// An upload may have been stored since the lookup that found the key absent.
 		u.setRow(added.Name.encodeRowKey(rowReturned), true)
@@ -74,7 +75,7 @@ func (u *update) restartDeletionDelay(name objectName, mayHaveReturned bool) {
 	var hadReturned bool
 	u.err = errors.Join(u.err, u.queue.readRow(name.encodeRowKey(rowReturned), &hadReturned))
 	if mayHaveReturned || hadReturned {
-		u.setRow(name.encodeRowKey(rowDeletion), time.Now().UnixMilli())
+		u.setRow(name.encodeRowKey(rowDeletion), u.queue.clock.readLatest())
 		u.setRow(name.encodeRowKey(rowReturned), mayHaveReturned)
 	}
 }

@@ -20,7 +20,7 @@ var errHolding = errors.New("the mirror holds changes back")
 // runErasure advances state.ErasedUntil, on which `photostore check-erased` relies.
 func (m *mirror) runErasure(ctx context.Context) error {
 	for {
-		startedAt := time.Now().UnixMilli()
+		startedAt := m.queue.clock.readEarliest()
 		err := m.awaitChanges(ctx, startedAt)
 		if err == nil {
 			err = m.eraseFinishedTasks(ctx)

@@ -84,7 +84,8 @@ func (m *mirror) prepareBuckets(ctx context.Context) error {
 		}
 		m.recordBuckets(s, u, sources)
 		if s.FollowedAt == 0 {
-			s.Lineage, s.Position, s.FollowedAt = sourceState.Lineage, sourceState.Witness, time.Now().UnixMilli()
+			s.Lineage, s.Position = sourceState.Lineage, sourceState.Witness
+			s.FollowedAt = m.queue.clock.readEarliest()
 			s.LostVersionCount = sourceState.LostVersionCount
 		}
 	})
@@ -130,7 +131,7 @@ func (m *mirror) ignoresACLs(source *model.Bucket) bool { return m.SkipsACLs || 
 func (m *mirror) followLog(ctx context.Context) error {
 	for ctx.Err() == nil {
 		stored, _ := m.queue.getState()
-		startedAt := time.Now()
+		startedAt := m.queue.clock.readEarliest()
 		page, err := m.Log.ReadAfter(ctx, stored.Position)
 		switch isRestored := errors.Is(err, changelog.ErrOtherHistory); {
 		case !isRestored && errors.Is(err, changelog.ErrTruncated) && m.replayArchive(ctx, stored.Position):
@@ -159,15 +160,18 @@ func (m *mirror) replayArchive(ctx context.Context, position model.Witness) bool
 	if m.ReadArchive == nil {
 		return false
 	}
-	err := m.ReadArchive(position, func(page changelog.Page) error { return m.storePage(ctx, page, time.Now()) })
+	err := m.ReadArchive(position, func(page changelog.Page) error {
+		return m.storePage(ctx, page, m.queue.clock.readEarliest())
+	})
 	stored, _ := m.queue.getState()
 	m.Logger.Info("read the log from the archive", "entries", stored.Position.Index-position.Index, "error", err)
 	return stored.Position != position
 }
 
-func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt time.Time) error {
+func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt int64) error {
 	stored, _ := m.queue.getState()
-	if len(page.Entries) == 0 && requestedAt.Sub(time.UnixMilli(stored.FollowedAt)).Abs() < reportInterval/2 {
+	elapsed := time.Duration(requestedAt-stored.FollowedAt) * time.Millisecond
+	if len(page.Entries) == 0 && elapsed.Abs() < reportInterval/2 {
 		return nil
 	}
 	// The buckets are read after the page, so they include each one that it has created.
@@ -212,19 +216,19 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt
 		}
 		s.Position = page.End
 		if page.IsCurrent {
-			s.FollowedAt = requestedAt.UnixMilli()
+			s.FollowedAt = requestedAt
 		}
 	})
 }
 
 // restartAtEndOfLog leaves the changes that the mirror has missed to a scan.
 func (m *mirror) restartAtEndOfLog(ctx context.Context, isRestored bool) error {
-	startedAt := time.Now()
+	startedAt := m.queue.clock.readEarliest()
 	sources, sourceState, err := m.readBuckets(ctx)
 	if err != nil {
 		return err
 	}
-	restoredTime := startedAt.UnixMilli()
+	restoredTime := startedAt
 	if stored, _ := m.queue.getState(); isRestored || stored.Lineage != sourceState.Lineage {
 		if err := m.beginHold("the source was restored"); err != nil {
 			return err
@@ -240,9 +244,9 @@ func (m *mirror) restartAtEndOfLog(ctx context.Context, isRestored bool) error {
 		}
 		s.ScanOverwrittenAfter = min(s.ScanOverwrittenAfter, restoredTime-maxClockSkew.Milliseconds())
 		m.recordBuckets(s, u, sources)
-		s.Lineage, s.Position, s.FollowedAt = sourceState.Lineage, sourceState.Witness, startedAt.UnixMilli()
+		s.Lineage, s.Position, s.FollowedAt = sourceState.Lineage, sourceState.Witness, startedAt
 		s.LostIndex = 0 // The scan covers those entries.
-		s.GapEndedAt = time.Now().UnixMilli()
+		s.GapEndedAt = m.queue.clock.readLatest()
 		s.LostVersionCount = min(s.LostVersionCount, sourceState.LostVersionCount) // A restore can lower it.
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -158,7 +157,7 @@ func (m *mirror) endAcceptedHold() error {
 		// The comparisons during the hold have skipped resetACL.
 		for name := range m.Buckets {
 			if _, isKnown := s.Buckets[name]; isKnown {
-				s.restartScan(u, name, time.Now().UnixMilli())
+				s.restartScan(u, name, m.queue.clock.readEarliest())
 			}
 		}
 	})

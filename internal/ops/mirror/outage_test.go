@@ -57,6 +57,8 @@ type mockSites struct {
 	editResolution func(*metaclient.Resolution)
 	// interceptRequest, unless nil, runs under mutex and reports whether it has written the response.
 	interceptRequest func(http.ResponseWriter, *http.Request) bool
+	// sourceTime, unless zero, is the reading of the source's clock.
+	sourceTime int64
 	// configureMirror, unless nil, runs before each start.
 	configureMirror       func(*mirror)
 	lostVersionCount      int64
@@ -127,8 +129,10 @@ func (s *mockSites) Query(context.Context, indexquery.Query) (indexquery.QueryRe
 }
 
 func (s *mockSites) Commit(_ context.Context, command indexcmd.Command) (indexcmd.CommandResult, error) {
-	s.runLocked(func() { s.report = command.UpdateMirror.Report })
-	return indexcmd.CommandResult{}, nil
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.report = command.UpdateMirror.Report
+	return indexcmd.CommandResult{ModifiedAt: s.sourceTime}, nil
 }
 
 func (s *mockSites) ReadAfter(ctx context.Context, position model.Witness) (changelog.Page, error) {

@@ -114,6 +114,7 @@ type queue struct {
 	chain    *pebblecheck.Chain
 	eraser   *pebblewipe.Eraser
 	wakeups  [laneCount]chan struct{}
+	clock    boundedClock
 	// laneDelays is added to the times of each lane's tasks.
 	laneDelays [laneCount]time.Duration
 
@@ -298,7 +299,11 @@ func (q *queue) findLastTask(selected lane, end []byte) (rowKey []byte, err erro
 
 func (q *queue) readDueTasks(selected lane, start []byte, maxCount int) (tasks []storedTask, err error) {
 	startTime, _ := decodeTaskKey(start)
-	dueTime := max(0, time.Now().Add(-q.laneDelays[selected]).UnixMilli())
+	now := time.Now().UnixMilli()
+	if selected == laneDeletions {
+		now = q.clock.readEarliest()
+	}
+	dueTime := max(0, now-q.laneDelays[selected].Milliseconds())
 	end := encodeTaskKey(selected, max(startTime, uint64(dueTime))+1, 0)
 	rows, err := q.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {

@@ -67,7 +67,10 @@ func (m *mirror) registerTargets(
 
 // commitReport returns a configurationError if the source refuses the mirror's name or buckets.
 func (m *mirror) commitReport(ctx context.Context, report model.MirrorReport) error {
-	_, err := m.Index.Commit(ctx, indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{Report: report}})
+	result, err := m.Index.Commit(ctx, indexcmd.Command{
+		UpdateMirror: &indexcmd.UpdateMirror{Report: report, UsesSourceClock: m.queue.clock.hasSourceTime()},
+	})
+	m.queue.clock.recordSourceTime(result.ModifiedAt)
 	if code := model.CodeOf(err); code == model.CodeInvalidRequest || code == model.CodeInvalidArgument {
 		return configurationError{err}
 	}

@@ -120,7 +120,7 @@ func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous
 	if candidates, err = m.queue.removeFailedObjects(source.Name, result.Objects.Objects); err != nil {
 		return isLost, err
 	}
-	*previous = sample{readAt: time.Now().UnixMilli()}
+	*previous = sample{readAt: m.queue.clock.readLatest()}
 	if result.Objects.IsTruncated {
 		previous.nextKey = result.Objects.NextKey
 	}

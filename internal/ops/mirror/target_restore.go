@@ -75,7 +75,7 @@ func (m *mirror) recordLineage(ctx context.Context, name, previous, lineage stri
 				s.restartScan(u, restoredName, findOldestCreation(sources))
 			}
 		}
-		s.ErasedUntil, s.TargetRestoredAt = 0, time.Now().UnixMilli()
+		s.ErasedUntil, s.TargetRestoredAt = 0, m.queue.clock.readLatest()
 	})
 }
 

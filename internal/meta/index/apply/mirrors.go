@@ -9,19 +9,22 @@ import (
 	"photostore/internal/meta/index/rows"
 )
 
-func (t *Transaction) updateMirror(command *indexcmd.UpdateMirror) error {
+func (t *Transaction) updateMirror(command *indexcmd.UpdateMirror) (result indexcmd.CommandResult, err error) {
 	report, reports := command.Report, slices.Clone(t.Mirrors)
 	if err := validateName("mirror name", report.Name); err != nil {
-		return err
+		return result, err
 	}
 	report.ReportedAt = t.batch.time
 	if t.Format < model.Format4 {
 		report.RecheckCount, report.Buckets = 0, nil
 	} else {
 		// The mirror's times are compared with other clocks, and a fast one would hide its lag.
-		lead := max(0, t.batch.clientTime-max(t.LeaderTime, t.WallTime))
-		report.ReportedAt, report.CurrentAt = report.ReportedAt-lead, max(0, report.CurrentAt-lead)
-		report.ErasedUntil = max(0, report.ErasedUntil-lead)
+		result.ModifiedAt = max(t.LeaderTime, t.WallTime)
+		lead := max(0, t.batch.clientTime-result.ModifiedAt)
+		report.ReportedAt -= lead
+		if !command.UsesSourceClock {
+			report.CurrentAt, report.ErasedUntil = max(0, report.CurrentAt-lead), max(0, report.ErasedUntil-lead)
+		}
 	}
 	index, exists := slices.BinarySearchFunc(reports, report.Name,
 		func(stored model.MirrorReport, name string) int { return cmp.Compare(stored.Name, name) })
@@ -29,20 +32,21 @@ func (t *Transaction) updateMirror(command *indexcmd.UpdateMirror) error {
 	case command.Forget && exists:
 		reports = slices.Delete(reports, index, index+1)
 	case command.Forget:
-		return model.Errorf(model.CodeNotFound, "no mirror named %q has reported", report.Name)
+		return result, model.Errorf(model.CodeNotFound, "no mirror named %q has reported", report.Name)
 	case exists:
 		if err := checkSameMirror(&reports[index], &report); err != nil && t.Format >= model.Format4 {
-			return err
+			return result, err
 		}
 		reports[index] = report
 	case len(reports) == model.MaxMirrorCount:
-		return model.Errorf(model.CodeInvalidRequest, "the cluster has %d mirrors, which is the limit", len(reports))
+		return result, model.Errorf(model.CodeInvalidRequest,
+			"the cluster has %d mirrors, which is the limit", len(reports))
 	default:
 		reports = slices.Insert(reports, index, report)
 	}
 	t.Mirrors = reports
 	t.setRecord(rows.TableMirrors.EncodePrefix(), reports)
-	return nil
+	return result, nil
 }
 
 // checkSameMirror refuses a report that would hide a queue or a copy of stored, on which `check-erased` relies.

@@ -272,7 +272,7 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 	case command.MapChange != nil:
 		err = t.changeMap(command.MapChange)
 	case command.UpdateMirror != nil && t.Format >= model.Format3:
-		err = t.updateMirror(command.UpdateMirror)
+		return t.updateMirror(command.UpdateMirror)
 	case command.UpdateGateways != nil && t.Format >= model.Format3:
 		t.updateGateways(command.UpdateGateways)
 	case command.Maintenance != nil:
