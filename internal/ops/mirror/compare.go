@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/textproto"
 	"slices"
 	"strings"
 	"time"
@@ -57,12 +58,13 @@ func buildHeader(object *model.Object) http.Header {
 	return header
 }
 
-// normalizeHeader selects the stored fields. A store may return metadata in RFC 2047 form.
+// normalizeHeader selects the stored fields. A store may return metadata in RFC 2047 form, and HTTP
+// drops the outer whitespace of a value.
 func normalizeHeader(header http.Header) map[string]string {
 	fields := map[string]string{}
 	for name, values := range header {
 		if strings.HasPrefix(name, "X-Amz-Meta-") || slices.Contains(model.ContentHeaderNames, name) {
-			fields[name] = headertext.DecodeMetadata(strings.Join(values, ","))
+			fields[name] = headertext.DecodeMetadata(textproto.TrimString(strings.Join(values, ",")))
 		}
 	}
 	return fields

@@ -89,6 +89,7 @@ type mirror struct {
 	queue       *queue
 	destination *destination
 	keys        keyTable
+	transfers   transferLimiter
 	// inheritedSequence is the sequence number of the last task that an earlier process has added.
 	inheritedSequence uint64
 	// probes lets all workers wait for one probe of an unreachable store.

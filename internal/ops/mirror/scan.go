@@ -21,15 +21,21 @@ const (
 func (m *mirror) runScans(ctx context.Context) (err error) {
 	for err == nil {
 		stored, counts := m.queue.getState()
-		isIdle := true
+		isIdle, delay := true, scanPollInterval
 		for _, name := range stored.listBucketNames() {
 			cursor := stored.Buckets[name].Scan
 			if isIdle && cursor.Phase != phaseDone && counts.TaskCounts[laneScan] < maxScanBacklog {
-				isIdle, err = false, m.scanPage(ctx, name, cursor)
+				page, listErr := m.listScanPage(ctx, name, cursor)
+				if listErr == nil {
+					isIdle, err = false, m.scanPage(name, cursor, page)
+				} else if ctx.Err() == nil { // The scans of the other buckets continue.
+					m.recordFailure(listErr)
+					delay = maxRetryDelay
+				}
 			}
 		}
 		if isIdle {
-			err = wait.Sleep(ctx, scanPollInterval)
+			err = wait.Sleep(ctx, delay)
 		}
 	}
 	return err
@@ -41,19 +47,14 @@ type keyPage struct {
 	nextKey string
 }
 
-func (m *mirror) scanPage(ctx context.Context, name string, cursor scanCursor) error {
-	var page keyPage
-	err := m.repeatUntilSuccess(ctx, func() (err error) {
-		if cursor.Phase == phaseSource {
-			page, err = m.listSourceKeys(ctx, name, cursor.After)
-		} else {
-			page, err = m.destination.listKeys(ctx, m.Buckets[name], cursor.After, model.MaxListCount)
-		}
-		return err
-	})
-	if err != nil {
-		return err
+func (m *mirror) listScanPage(ctx context.Context, name string, cursor scanCursor) (keyPage, error) {
+	if cursor.Phase == phaseSource {
+		return m.listSourceKeys(ctx, name, cursor.After)
 	}
+	return m.destination.listKeys(ctx, m.Buckets[name], cursor.After, model.MaxListCount)
+}
+
+func (m *mirror) scanPage(name string, cursor scanCursor, page keyPage) error {
 	next := cursor
 	next.After = page.nextKey
 	if cursor.Phase == phaseSource {

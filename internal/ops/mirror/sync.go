@@ -178,7 +178,8 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 	}
 }
 
-// awaitStores returns when both stores answer for a source bucket, or ctx ends.
+// awaitStores returns when both stores answer for a source bucket, or ctx ends. A destination that refuses this
+// bucket and serves another has no outage, and that other bucket needs the workers.
 func (m *mirror) awaitStores(ctx context.Context, bucket string) {
 	_, _, _ = m.probes.Do(bucket, func() (any, error) {
 		return nil, m.repeatUntilSuccess(ctx, func() error {
@@ -186,9 +187,24 @@ func (m *mirror) awaitStores(ctx context.Context, bucket string) {
 				return fmt.Errorf("read the source: %w", err)
 			}
 			_, err := m.destination.listKeys(ctx, m.Buckets[bucket], "", 1)
+			if isRefusal(err) && !isOverload(err) && m.canListOtherTarget(ctx, bucket) {
+				return nil
+			}
 			return err
 		})
 	})
+}
+
+func (m *mirror) canListOtherTarget(ctx context.Context, excludedBucket string) bool {
+	for name, targetName := range m.Buckets {
+		if name == excludedBucket {
+			continue
+		}
+		if _, err := m.destination.listKeys(ctx, targetName, "", 1); err == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
@@ -247,7 +263,7 @@ func (s *keySync) syncObject(
 	if err := s.destination.checkKey(ctx, s.getTarget()); err != nil {
 		return 0, err
 	}
-	content := sourceContent{object: object, open: s.OpenContent, bytes: s.bytes}
+	content := sourceContent{object: object, open: s.OpenContent, bytes: s.bytes, transfers: &s.transfers}
 	found, isOverwritten := difference{isMissing: true}, max(object.ModifiedAt, object.PromotedAt) >= s.overwrittenAfter
 	var copied copyState
 	s.reliesOnETag, s.mayKeepHiddenACL = false, false

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
 )
 
@@ -39,7 +40,8 @@ type sourceContent struct {
 	object *model.Object
 	open   OpenContent
 	// bytes bounds the blobs that are being read.
-	bytes *semaphore.Weighted
+	bytes     *semaphore.Weighted
+	transfers *transferLimiter
 }
 
 // streamRange passes a range of the body to consume. An HTTP transport can read a body after its
@@ -52,8 +54,13 @@ func (c sourceContent) streamRange(
 		return err
 	}
 	defer c.bytes.Release(reservedSize)
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(length/minUploadRate)*time.Second)
-	defer cancel()
+	return c.transfers.runTransfer(ctx, requestTimeout+time.Duration(length/minUploadRate)*time.Second,
+		func(ctx context.Context) error { return c.pipeRange(ctx, offset, length, consume) })
+}
+
+func (c sourceContent) pipeRange(
+	ctx context.Context, offset, length int64, consume func(context.Context, io.Reader) error,
+) error {
 	if length == 0 {
 		return consume(ctx, strings.NewReader(""))
 	}
@@ -224,8 +231,13 @@ func (d *destination) uploadParts(
 		input.PartNumber, input.ContentLength, nextOffset = new(int32(index+1)), &part.Size, offset+part.Size
 		group.Go(func() (err error) {
 			completed[index].PartNumber = input.PartNumber
-			completed[index].ETag, err = d.uploadPart(ctx, input, content, offset)
-			return err
+			for attempt, backoff := 1, (wait.Backoff{}); ; attempt++ {
+				completed[index].ETag, err = d.uploadPart(ctx, input, content, offset)
+				if err == nil || attempt == maxAttempts || isRefusal(err) ||
+					wait.Sleep(ctx, backoff.Advance(minRetryDelay, maxRetryDelay)) != nil {
+					return err
+				}
+			}
 		})
 	}
 	return completed, group.Wait()
@@ -235,8 +247,9 @@ func (d *destination) uploadParts(
 func (d *destination) uploadPart(
 	ctx context.Context, input s3.UploadPartInput, content sourceContent, offset int64,
 ) (etag *string, err error) {
-	digest := md5.New()
-	err = content.streamRange(ctx, offset, *input.ContentLength, func(_ context.Context, body io.Reader) error {
+	digest, local := md5.New(), content
+	local.transfers = &transferLimiter{} // This read does not use the link.
+	err = local.streamRange(ctx, offset, *input.ContentLength, func(_ context.Context, body io.Reader) error {
 		_, err := io.Copy(digest, body)
 		return err
 	})
