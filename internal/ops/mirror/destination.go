@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -43,6 +44,8 @@ type destination struct {
 	signer     requestSigner
 	// keptProbeKeys has each result of probeKey by its key.
 	keptProbeKeys sync.Map
+	// isMinIO is set by the first response that names this server.
+	isMinIO *atomic.Bool
 }
 
 // location names an object of the destination.
@@ -58,12 +61,15 @@ func newDestination(config DestinationConfig, concurrency int) *destination {
 	}
 	provider := credentials.NewStaticCredentialsProvider(config.AccessKeyID, config.SecretAccessKey, "")
 	signer := requestSigner{v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })}
+	isMinIO := &atomic.Bool{}
 	client := s3.New(s3.Options{
 		BaseEndpoint: &config.Endpoint, UsePathStyle: true, Region: config.Region, Retryer: aws.NopRetryer{},
-		Credentials: provider, HTTPClient: guardedClient{httpClient}, HTTPSignerV4: signer,
+		Credentials: provider, HTTPClient: guardedClient{httpClient, isMinIO}, HTTPSignerV4: signer,
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ContinueHeaderThresholdBytes: -1,
 	})
-	return &destination{DestinationConfig: config, client: client, httpClient: httpClient, signer: signer}
+	return &destination{
+		DestinationConfig: config, client: client, httpClient: httpClient, signer: signer, isMinIO: isMinIO,
+	}
 }
 
 // withUnsignedBody lets a body stream. Its Content-MD5 is signed.

@@ -14,6 +14,9 @@ import (
 // erasureInterval is the pause between two passes of runErasure.
 const erasureInterval = 10 * time.Second
 
+// erasureRate, in bytes a second, lengthens that pause, because a pass rewrites the rows of kind rowCopied.
+const erasureRate = 1 << 20
+
 // errHolding ends a pass, because a hold can move a task back into a lane that the pass has finished.
 var errHolding = errors.New("the mirror holds changes back")
 
@@ -29,12 +32,20 @@ func (m *mirror) runErasure(ctx context.Context) error {
 			err = m.queue.updateState(func(s *state, _ *update) { s.ErasedUntil = startedAt })
 		}
 		if err == nil || errors.Is(err, errHolding) {
-			err = wait.Sleep(ctx, erasureInterval)
+			err = m.awaitNextErasure(ctx)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+func (m *mirror) awaitNextErasure(ctx context.Context) error {
+	size, err := m.queue.database.EstimateDiskUsage([]byte{rowCopied}, []byte{rowCopied + 1})
+	if err != nil {
+		return err
+	}
+	return wait.Sleep(ctx, erasureInterval+time.Duration(size/erasureRate)*time.Second)
 }
 
 // awaitChanges returns when no task is left for the changes before a time, in milliseconds since the Unix epoch.

@@ -72,6 +72,11 @@ func (m *mirror) prepareBuckets(ctx context.Context) error {
 		}
 	}
 	return m.queue.updateState(func(s *state, u *update) {
+		for name, bucket := range s.Buckets {
+			if bucket.Target != m.formatTarget(name) {
+				u.deleteCopiedKeys(name)
+			}
+		}
 		maps.DeleteFunc(s.Buckets, func(name string, _ bucketState) bool { return m.Buckets[name] == "" })
 		if s.ScanCoversAfter == 0 { // Release 0.3.0 does not store it.
 			s.ScanCoversAfter = findOldestCreation(sources)

@@ -8,9 +8,7 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 var errKeyNotStorable = errors.New("the destination refuses such a key, or takes it for another")
@@ -71,7 +69,6 @@ func (d *destination) probeKey(ctx context.Context, target location) (isKept boo
 		return false, err
 	}
 	d.abortUpload(ctx, target, upload.UploadId)
-	server := awsmiddleware.GetRawResponse(upload.ResultMetadata).(*smithyhttp.Response).Header.Get("Server")
-	isAliased := strings.HasPrefix(server, "MinIO") && strings.HasSuffix(target.key, minioDirectorySuffix)
+	isAliased := d.isMinIO.Load() && strings.HasSuffix(target.key, minioDirectorySuffix)
 	return aws.ToString(upload.Key) == target.key && !isAliased, nil
 }

@@ -56,6 +56,8 @@ const (
 	rowHeld = 'H'
 	// rowHeldAction maps such a key to its newest action in HeldKeysFile.
 	rowHeldAction = 'A'
+	// rowCopied marks a key with a slash that has a copy at MinIO, which does not list p/q while p exists.
+	rowCopied = 'K'
 	// rowChain begins the rows of pebblecheck.Chain.
 	rowChain = 'L'
 )

@@ -51,6 +51,9 @@ func (m *mirror) listScanPage(ctx context.Context, name string, cursor scanCurso
 	if cursor.Phase == phaseSource {
 		return m.listSourceKeys(ctx, name, cursor.After)
 	}
+	if cursor.Phase == phaseCopiedKeys {
+		return m.queue.listCopiedKeys(name, cursor.After)
+	}
 	return m.destination.listKeys(ctx, m.Buckets[name], cursor.After, model.MaxListCount)
 }
 
@@ -64,6 +67,8 @@ func (m *mirror) scanPage(name string, cursor scanCursor, page keyPage) error {
 	case page.nextKey != "":
 	case cursor.Phase == phaseSource && !cursor.IsFirstCopy:
 		next.Phase = phaseDestination
+	case cursor.Phase == phaseDestination:
+		next.Phase = phaseCopiedKeys
 	default:
 		next.Phase = phaseDone
 	}
@@ -73,7 +78,7 @@ func (m *mirror) scanPage(name string, cursor scanCursor, page keyPage) error {
 		}
 		for _, key := range page.keys {
 			u.addTask(laneScan, 0, task{
-				Name: objectName{Bucket: name, Key: key}, IfAbsent: cursor.Phase == phaseDestination,
+				Name: objectName{Bucket: name, Key: key}, IfAbsent: cursor.Phase != phaseSource,
 				IsFirstCopy: cursor.IsFirstCopy, OverwrittenAfter: s.ScanOverwrittenAfter,
 			})
 		}

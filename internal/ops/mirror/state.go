@@ -57,6 +57,8 @@ const (
 	phaseDone scanPhase = iota
 	phaseSource
 	phaseDestination
+	// phaseCopiedKeys lists the rows of kind rowCopied.
+	phaseCopiedKeys
 )
 
 // scanCursor is the position of a scan. Every key up to After has a task or is done.

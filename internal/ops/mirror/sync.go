@@ -74,6 +74,8 @@ type keySync struct {
 	changesACL bool
 	// mayKeepHiddenACL means that the last attempt has skipped resetACL, or ignored a refusal in it.
 	mayKeepHiddenACL bool
+	// existsAtSource is the result of the last attempt's lookup.
+	existsAtSource bool
 }
 
 // runTasks replaces tasks, which belong to one key, with whatever remains to be done. It fails only
@@ -134,6 +136,9 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 			}
 			u.addTask(laneRechecks, delay, recheck)
 		}
+	}
+	if err == nil && result == outcomeEqual {
+		s.recordCopy(u)
 	}
 	if s.hasHeldTask {
 		u.deleteRow(s.name.encodeRowKey(rowHeld))
@@ -230,6 +235,7 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 		return 0, err
 	}
 	exists, isHolding := resolution.Object != nil && !resolution.Object.IsDeleteMarker, stored.HoldReason != ""
+	s.existsAtSource = exists
 	switch {
 	case s.delayedAt == 0 && (s.continuesDeletion || exists && s.ifAbsent):
 		return outcomeSkipped, nil

@@ -174,7 +174,7 @@ func (d *destination) sendPut(
 	if err := d.signer.SignHTTP(ctx, credentials, request, unsignedPayload, "s3", d.Region, time.Now()); err != nil {
 		return err
 	}
-	response, err := guardedClient{d.httpClient}.Do(request)
+	response, err := guardedClient{d.httpClient, d.isMinIO}.Do(request)
 	if err != nil {
 		return err
 	}

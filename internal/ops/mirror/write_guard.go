@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
+	"sync/atomic"
 )
 
 var errHoldStarted = errors.New("a hold has begun since the start of the attempt")
@@ -28,7 +30,10 @@ func (m *mirror) guardWrites(ctx context.Context, bucket string, initial state) 
 }
 
 // guardedClient sends every request to the destination, and enforces guardWrites.
-type guardedClient struct{ client *http.Client }
+type guardedClient struct {
+	client  *http.Client
+	isMinIO *atomic.Bool
+}
 
 func (c guardedClient) Do(request *http.Request) (*http.Response, error) {
 	checkWrite, isGuarded := request.Context().Value(writeGuardKey{}).(func() error)
@@ -42,5 +47,9 @@ func (c guardedClient) Do(request *http.Request) (*http.Response, error) {
 			return nil, err
 		}
 	}
-	return c.client.Do(request)
+	response, err := c.client.Do(request)
+	if err == nil && strings.HasPrefix(response.Header.Get("Server"), "MinIO") {
+		c.isMinIO.Store(true)
+	}
+	return response, err
 }
