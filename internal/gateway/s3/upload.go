@@ -174,7 +174,7 @@ func (h *Handler) convertForm(r *request, form *postform.Form) (put objects.PutR
 				return put, err
 			}
 		}
-		header.Set(name, value)
+		header.Set(name, strings.Trim(value, " \t")) // HTTP drops this whitespace from a header.
 	}
 	err = cmp.Or(checkHeaders(header), r.checkConstraints(header, uploadConstraints), checkFullObjectType(header))
 	if err != nil {
