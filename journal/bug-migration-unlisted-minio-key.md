@@ -9,4 +9,7 @@
 **Failed attempts.** ListObjects, ListObjectsV2 and ListObjectVersions were tried with an empty prefix, `p/`, a part of the key and the whole key, and
 ListObjectsV2 also with a delimiter and with `start-after`. None returns the key, so an S3 client finds it only if it knows its name. The manual says where to get the names.
 
-**Test.** `TestKnownBugMigrationMissesAKeyThatMinIODoesNotList`.
+**Partial fix.** `check-migration` no longer passes when it cannot know. With MinIO on either side it exits with 2 unless `--unlisted-keys` names those keys,
+which it compares by name. It still cannot find them by itself.
+
+**Test.** `TestCheckOfMinIONeedsItsUnlistedKeys` and `TestKnownBugMigrationMissesAKeyThatMinIODoesNotList`.

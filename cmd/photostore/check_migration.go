@@ -3,18 +3,21 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 
 	"photostore/internal/ops/migration"
 )
 
 type checkMigrationCommand struct {
-	Source      string `arg:"" placeholder:"REMOTE:BUCKET[/DIRECTORY]" help:"The old bucket, as rclone names it."`
-	Target      string `arg:"" placeholder:"REMOTE:BUCKET[/DIRECTORY]" help:"Its copy."`
-	Dir         string `required:"" type:"path" help:"Directory that remembers the equal objects, so that a later run reads only the changed ones."`
-	Concurrency int    `default:"64" help:"Objects that are compared at once."`
+	Source       string `arg:"" placeholder:"REMOTE:BUCKET[/DIRECTORY]" help:"The old bucket, as rclone names it."`
+	Target       string `arg:"" placeholder:"REMOTE:BUCKET[/DIRECTORY]" help:"Its copy."`
+	Dir          string `required:"" type:"path" help:"Directory that remembers the equal objects, so that a later run reads only the changed ones."`
+	Concurrency  int    `default:"64" help:"Objects that are compared at once."`
+	UnlistedKeys string `type:"existingfile" placeholder:"FILE" help:"File with a line for each key that MinIO does not list. Required if either store is MinIO."`
 	outputFlags
 }
 
@@ -31,6 +34,10 @@ func (c *checkMigrationCommand) Run(ctx context.Context) error {
 	}
 	if err == nil && report.DifferentCount > 0 {
 		return fmt.Errorf("%d keys differ between %s and %s", report.DifferentCount, c.Source, c.Target)
+	}
+	if err == nil && report.MayOmitKeys {
+		return incompleteAuditError{errors.New("MinIO does not list a key such as photo/thumbnail while the object " +
+			"photo exists; give --unlisted-keys with a file of those keys, which is empty if no key has that form")}
 	}
 	return err
 }
@@ -61,6 +68,17 @@ func (c *checkMigrationCommand) runCheck(ctx context.Context) (report migration.
 		OnProgress: func(report migration.Report) {
 			printProgress("%d objects are equal, and %d keys differ", report.EqualCount, report.DifferentCount)
 		},
+	}
+	if c.UnlistedKeys != "" {
+		lines, err := os.ReadFile(c.UnlistedKeys)
+		if err != nil {
+			return report, err
+		}
+		options.UnlistedKeys = map[string]bool{}
+		for key := range strings.SplitSeq(string(lines), "\n") {
+			options.UnlistedKeys[key] = true
+		}
+		delete(options.UnlistedKeys, "")
 	}
 	if options.Source, err = migration.OpenRemote(ctx, remotes, c.Source); err != nil {
 		return report, err

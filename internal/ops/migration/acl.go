@@ -25,7 +25,7 @@ func (c *checker) compareACLs(ctx context.Context, key string) (reason string, e
 	for _, grant := range targetGrants {
 		isGranted := slices.Contains(sourceGrants, grant)
 		if !isGranted && grant == "READ to AllUsers" {
-			if isGranted, err = c.Source.isPubliclyReadable(ctx, key); err != nil {
+			if isGranted, err = c.isPublishedByPolicy(ctx, key); err != nil {
 				return "", err
 			}
 		}

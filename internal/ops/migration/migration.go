@@ -27,6 +27,8 @@ type Options struct {
 	// Directory remembers the objects that were equal. They are read again only if a listing shows a change.
 	Directory   string
 	Concurrency int
+	// UnlistedKeys has every key that a listing omits, relative to the prefixes. It is nil if they are unknown.
+	UnlistedKeys map[string]bool
 	// OnDifference receives a key relative to the prefixes. It and OnProgress are not called concurrently.
 	OnDifference func(key, reason string)
 	OnProgress   func(Report)
@@ -38,14 +40,17 @@ type Report struct {
 	DifferentCount int64 `json:"different"`
 	// SkippedCount counts the empty objects with a key that ends in a slash, which rclone does not copy.
 	SkippedCount int64 `json:"skipped"`
+	// MayOmitKeys means that a remote is MinIO, which does not list p/q while p exists, and UnlistedKeys is nil.
+	MayOmitKeys bool `json:"may_omit_keys,omitempty"`
 }
 
 type checker struct {
 	Options
 	// equalObjects maps a key to the digest of the listed entries with which it was found equal.
-	equalObjects *pebble.DB
-	mutex        sync.Mutex
-	report       Report
+	equalObjects     *pebble.DB
+	readSourcePolicy func() ([]policyStatement, error)
+	mutex            sync.Mutex
+	report           Report
 }
 
 // Check fails if it could not compare every key. It can be interrupted and repeated.
@@ -58,9 +63,15 @@ func Check(ctx context.Context, options Options) (_ Report, err error) {
 	defer func() { err = errors.Join(err, c.equalObjects.Close()) }()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(options.Concurrency + 1)
+	c.readSourcePolicy = sync.OnceValues(func() ([]policyStatement, error) { return c.Source.readPolicy(ctx) })
 	group.Go(func() error {
+		for key := range c.UnlistedKeys {
+			group.Go(func() error { return c.checkUnlistedKey(ctx, key) })
+		}
 		return c.walkKeys(ctx, func(source, target *entry) {
-			group.Go(func() error { return c.checkKey(ctx, source, target) })
+			if !c.UnlistedKeys[cmp.Or(source, target).key] {
+				group.Go(func() error { return c.checkKey(ctx, source, target) })
+			}
 		})
 	})
 	err = group.Wait()
@@ -74,6 +85,9 @@ func (c *checker) walkKeys(ctx context.Context, visit func(source, target *entry
 		source, sourceErr := sources.peekEntry(ctx)
 		target, targetErr := targets.peekEntry(ctx)
 		if err := cmp.Or(sourceErr, targetErr); err != nil || (source == nil && target == nil) {
+			c.mutex.Lock()
+			c.report.MayOmitKeys = c.UnlistedKeys == nil && (sources.isMinIO || targets.isMinIO)
+			c.mutex.Unlock()
 			return err
 		}
 		if source != nil && target != nil && source.key < target.key {

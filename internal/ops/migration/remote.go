@@ -8,10 +8,12 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // RcloneConfig is the output of `rclone config dump`: the options of each remote.
@@ -77,6 +79,7 @@ type listing struct {
 	remote  *Remote
 	pages   *s3.ListObjectsV2Paginator
 	entries []entry
+	isMinIO bool
 }
 
 func (r *Remote) openListing() *listing {
@@ -94,6 +97,8 @@ func (l *listing) peekEntry(ctx context.Context) (*entry, error) {
 		if err != nil {
 			return nil, fmt.Errorf("list %s: %w", l.remote.path, err)
 		}
+		server := awsmiddleware.GetRawResponse(page.ResultMetadata).(*smithyhttp.Response).Header.Get("Server")
+		l.isMinIO = strings.HasPrefix(server, "MinIO")
 		for _, object := range page.Contents {
 			key := aws.ToString(object.Key)
 			if page.EncodingType == types.EncodingTypeUrl {

@@ -1,0 +1,88 @@
+package migration
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+// oneOrMany is a JSON array, or a single element in its place.
+type oneOrMany[T any] []T
+
+func (l *oneOrMany[T]) UnmarshalJSON(data []byte) error {
+	if data[0] != '[' {
+		data = slices.Concat([]byte("["), data, []byte("]"))
+	}
+	return json.Unmarshal(data, (*[]T)(l))
+}
+
+// wildcardPattern is an action or a resource of a policy. It ignores case, which can only add matches.
+type wildcardPattern struct{ expression *regexp.Regexp }
+
+func (p *wildcardPattern) UnmarshalText(text []byte) (err error) {
+	pattern, _, hasVariable := strings.Cut(string(text), "${")
+	if hasVariable {
+		pattern += "*"
+	}
+	pattern = strings.NewReplacer(`\*`, ".*", `\?`, ".").Replace(regexp.QuoteMeta(pattern))
+	p.expression, err = regexp.Compile("(?is)^" + pattern + "$")
+	return err
+}
+
+// mayMatch is true without patterns, because the statement then has NotAction or NotResource.
+func mayMatch(patterns []wildcardPattern, value string) bool {
+	return len(patterns) == 0 ||
+		slices.ContainsFunc(patterns, func(p wildcardPattern) bool { return p.expression.MatchString(value) })
+}
+
+type policyStatement struct {
+	Action, Resource oneOrMany[wildcardPattern]
+	Condition        map[string]map[string]any
+}
+
+// dependsOnClient ignores aws:SecureTransport, which every client can satisfy.
+func (s *policyStatement) dependsOnClient() bool {
+	for _, valuesByKey := range s.Condition {
+		for key := range valuesByKey {
+			if !strings.EqualFold(key, "aws:SecureTransport") {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// readPolicy returns no statement if the bucket has no policy.
+func (r *Remote) readPolicy(ctx context.Context) ([]policyStatement, error) {
+	output, err := r.client.GetBucketPolicy(ctx, &s3.GetBucketPolicyInput{Bucket: &r.bucket})
+	if hasStatus(err, http.StatusNotFound) || hasStatus(err, http.StatusNotImplemented) {
+		return nil, nil
+	}
+	var document struct{ Statement oneOrMany[policyStatement] }
+	if err == nil {
+		err = json.Unmarshal([]byte(aws.ToString(output.Policy)), &document)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the bucket policy of %s: %w", r.path, err)
+	}
+	return document.Statement, nil
+}
+
+// isPublishedByPolicy trusts an unsigned request from this host only if the source's policy treats all clients alike.
+func (c *checker) isPublishedByPolicy(ctx context.Context, key string) (bool, error) {
+	statements, err := c.readSourcePolicy()
+	resource := "arn:aws:s3:::" + c.Source.bucket + "/" + c.Source.prefix + key
+	if len(statements) == 0 || slices.ContainsFunc(statements, func(s policyStatement) bool {
+		return s.dependsOnClient() && mayMatch(s.Action, "s3:GetObject") && mayMatch(s.Resource, resource)
+	}) {
+		return false, err
+	}
+	return c.Source.isPubliclyReadable(ctx, key)
+}

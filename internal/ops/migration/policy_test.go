@@ -1,0 +1,62 @@
+package migration
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// openMockRemote lists only the empty object "photo", and serves every key without a signature.
+func openMockRemote(t *testing.T, serverName, grants, policy string) *Remote {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Server", serverName)
+		switch query := request.URL.Query(); {
+		case query.Has("list-type"):
+			fmt.Fprint(writer, "<Result><Contents><Key>photo</Key></Contents></Result>")
+		case query.Has("acl"):
+			fmt.Fprintf(writer, "<Result><AccessControlList>%s</AccessControlList></Result>", grants)
+		case query.Has("policy"):
+			fmt.Fprint(writer, policy)
+		}
+	}))
+	t.Cleanup(server.Close)
+	remote, err := OpenRemote(t.Context(), RcloneConfig{"mock": {
+		"type": "s3", "endpoint": server.URL, "access_key_id": "a", "secret_access_key": "b",
+	}}, "mock:photos")
+	require.NoError(t, err)
+	return remote
+}
+
+func runMockCheck(t *testing.T, options Options) Report {
+	options.Directory, options.Concurrency = t.TempDir(), 1
+	options.OnDifference, options.OnProgress = func(string, string) {}, func(Report) {}
+	report, err := Check(t.Context(), options)
+	require.NoError(t, err)
+	return report
+}
+
+func TestConditionalPolicyDoesNotCountAsPublic(t *testing.T) {
+	const addressCondition = `"Condition": {"IpAddress": {"aws:SourceIp": "127.0.0.1/32"}}`
+	target := openMockRemote(t, "",
+		"<Grant><Grantee><URI>global/AllUsers</URI></Grantee><Permission>READ</Permission></Grant>", "")
+	for fields, expectedCount := range map[string]int64{
+		`"Resource": "*"`: 0,
+		`"Resource": "*", "Condition": {"Bool": {"aws:SecureTransport": true}}`: 0,
+		`"Resource": "arn:aws:s3:::photos/other/*", ` + addressCondition:        0,
+		`"Resource": ["arn:aws:s3:::photos/ph?t*"], ` + addressCondition:        1,
+		`"NotResource": "arn:aws:s3:::photos/other/*", ` + addressCondition:     1,
+	} {
+		source := openMockRemote(t, "", "", `{"Statement": {"Action": "s3:Get*", `+fields+`}}`)
+		require.Equal(t, expectedCount, runMockCheck(t, Options{Source: source, Target: target}).DifferentCount, fields)
+	}
+}
+
+func TestCheckOfMinIONeedsItsUnlistedKeys(t *testing.T) {
+	options := Options{Source: openMockRemote(t, "MinIO", "", ""), Target: openMockRemote(t, "", "", "")}
+	require.Equal(t, Report{EqualCount: 1, MayOmitKeys: true}, runMockCheck(t, options))
+	options.UnlistedKeys = map[string]bool{"photo": true, "photo/thumbnail": true}
+	require.Equal(t, Report{EqualCount: 2}, runMockCheck(t, options))
+}

@@ -1,0 +1,39 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+// checkUnlistedKey compares a key of Options.UnlistedKeys.
+func (c *checker) checkUnlistedKey(ctx context.Context, key string) error {
+	source, sourceErr := c.Source.readEntry(ctx, key)
+	target, targetErr := c.Target.readEntry(ctx, key)
+	if err := cmp.Or(sourceErr, targetErr); err != nil {
+		return err
+	}
+	if source == nil && target == nil {
+		return fmt.Errorf("neither %s nor %s has the unlisted key %q; correct or remove its line",
+			c.Source.path, c.Target.path, key)
+	}
+	return c.checkKey(ctx, source, target)
+}
+
+// readEntry returns nil if the remote lacks key.
+func (r *Remote) readEntry(ctx context.Context, key string) (*entry, error) {
+	object, err := r.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &r.bucket, Key: new(r.prefix + key)})
+	if hasStatus(err, http.StatusNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("read %q of %s: %w", key, r.path, err)
+	}
+	return &entry{
+		key: key, etag: aws.ToString(object.ETag),
+		size: aws.ToInt64(object.ContentLength), modifiedAt: aws.ToTime(object.LastModified).UnixMilli(),
+	}, nil
+}
