@@ -30,3 +30,7 @@ The independent test of this fix found that nothing is counted while the cluster
 
 **Open.** That refusal lasts until the upgrade is complete (`TestKnownBugDropLostIsRefusedAtFormat3WithAMirror` in `test/upgrade`). Format 3 has no field that
 tells a mirror of a removal, and a mirror of release 0.3.0 would ignore one.
+
+A build without the refusal was run against a cluster and a mirror of release 0.3.0. That mirror began no hold, and deleted 20 of 20 last copies within 5 s.
+It reads only a key's current state, which is the same after a removal and after a client's delete of that version. No change to this release can therefore
+make the removal safe beside such a mirror, and a report of format 3 does not name its mirror's release.
