@@ -26,6 +26,8 @@ const (
 	// ballastSpaceDivisor bounds the ballast's share of the space that would be free without it.
 	ballastSpaceDivisor = 8
 	ballastInterval     = 5 * time.Second
+	// statBlockBytes is the unit of syscall.Stat_t.Blocks.
+	statBlockBytes = 512
 )
 
 // ballast is a file without content that the node removes when other files have filled its disk. The disk is then
@@ -70,7 +72,8 @@ func (b *ballast) allocateSpace() error {
 	defer b.mutex.Unlock()
 	var currentBytes int64
 	if info, err := os.Stat(b.path); err == nil {
-		currentBytes = info.Size()
+		// A copy of the file can be sparse.
+		currentBytes = min(info.Size(), info.Sys().(*syscall.Stat_t).Blocks*statBlockBytes)
 	}
 	usage, err := vfs.Default.GetDiskUsage(b.nodeDirectory)
 	targetBytes := min(storedBytes+ballastUnitBytes, maxBallastBytes,
