@@ -81,7 +81,8 @@ func formatUndoCounts(report *undo.Report) string {
 		}
 	}
 	if count := report.UnknownAttributesCount; count > 0 {
-		text += fmt.Sprintf("; %d returned with their last tags and ACL, because the former ones are unknown", count)
+		text += fmt.Sprintf("; %d returned as private with their last tags, "+
+			"because the former tags and ACL are unknown", count)
 	}
 	if report.PrivateCount > 0 {
 		text += fmt.Sprintf("; %d made private, because the bucket refuses public ACLs", report.PrivateCount)

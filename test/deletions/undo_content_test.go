@@ -21,6 +21,13 @@ func TestUndoRevertsAnOverwriteWithTheSameMD5(t *testing.T) {
 	require.EqualValues(t, 1, runUndo(t, c, target, "photos")[undo.ActionRevert])
 	photos.RequireObject("photo", original)
 	require.Zero(t, runUndo(t, c, target, "photos")[undo.ActionRevert])
+
+	require.NoError(t, photos.PutObject(t.Context(), "photo", overwrite))
+	require.NoError(t, photos.DeleteObject(t.Context(), "photo"))
+	runUndo(t, c, target, "photos", "--deletes-only")
+	photos.RequireObject("photo", overwrite)
+	require.EqualValues(t, 1, runUndo(t, c, target, "photos")[undo.ActionRevert])
+	photos.RequireObject("photo", original)
 }
 
 func TestUndoIsIdempotentAcrossAReencryption(t *testing.T) {

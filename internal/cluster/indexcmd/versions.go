@@ -20,8 +20,8 @@ type LinkVersion struct {
 	KeepsKeyPrivate bool `cbor:"6,keyasint,omitempty"`
 	// UndoTarget becomes model.VersionOrigin.UndoTarget. It is ignored before model.Format4.
 	UndoTarget int64 `cbor:"20,keyasint,omitempty"`
-	// IfUnchangedAfter, unless zero, fails the command with model.CodePreconditionFailed if Target's current version
-	// was written, or got other tags or another ACL, after that log index. It is ignored before model.Format4.
+	// IfUnchangedAfter, unless zero, fails the command with model.CodePreconditionFailed if Target's newest version
+	// became the newest, or got other tags or another ACL, after that log index. It is ignored before model.Format4.
 	IfUnchangedAfter model.LogIndex `cbor:"21,keyasint,omitempty"`
 }
 

@@ -36,7 +36,7 @@ type change struct {
 	// isSourceUncertain means that the manifest of source, unlike a listing, leaves the key's former state open.
 	isSourceUncertain bool
 	// hasUnknownAttributes means that only the tags and the ACL at the target time are uncertain. The content of
-	// source then returns with its last ones.
+	// source then returns as private, with its last tags.
 	hasUnknownAttributes bool
 }
 

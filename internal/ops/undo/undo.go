@@ -53,8 +53,8 @@ type Report struct {
 	KeyCount     int64            `json:"keys"`
 	ActionCounts map[Action]int64 `json:"actions"`
 	PrivateCount int64            `json:"made_private"`
-	// UnknownAttributesCount counts the keys whose version returned with its last tags and ACL, because the index
-	// does not show those of Options.Time.
+	// UnknownAttributesCount counts the keys whose version returned as private with its last tags, because the index
+	// does not show the tags and the ACL of Options.Time.
 	UnknownAttributesCount int64 `json:"unknown_attributes"`
 	// ReversalTime precedes every version that this or an earlier undo to the same time has added. It is zero if
 	// there is none.
@@ -309,10 +309,10 @@ func (u *undoer) selectAttributes(planned *change, source *model.Object) model.A
 	planned.isSourceUncertain = source.PromotedAt > u.Time.UnixMilli()
 	attributes, replacedAt, isKnown := source.FindAttributesAt(u.Time.UnixMilli())
 	if !isKnown || (replacedAt != 0 && !u.report.RestoredAt.IsZero()) {
-		planned.hasUnknownAttributes = true
-		return source.Attributes
+		planned.hasUnknownAttributes, attributes = true, source.Attributes
+		attributes.IsPublic = false
 	}
-	if replacedAt != 0 {
+	if replacedAt != 0 || planned.hasUnknownAttributes {
 		planned.attributes = &attributes
 	}
 	return attributes

@@ -274,6 +274,12 @@ func (t *Transaction) removeVersion(key keyState, row *rows.Version) {
 	t.batch.replacedIndexes[key.ObjectKey] = key.writtenIndex
 	next := t.FindVersion(key.bucket, key.Key, nil, model.LatestVersion)
 	t.chargeVersion(next)
+	if next != nil && t.Format >= model.Format4 && row.Version > next.Version {
+		next.WrittenIndex = t.batch.index
+		if next.IsDeleteMarker {
+			t.storeEditedVersion(key, next)
+		}
+	}
 	if next == nil || next.IsDeleteMarker {
 		t.recordRemovedDelete(key, row)
 		t.replaceCurrentRow(key, nil)

@@ -19,17 +19,18 @@ func (t *Transaction) linkVersion(command *indexcmd.LinkVersion) (result indexcm
 		return result, err
 	}
 	var newestVersion model.VersionID
-	if newest := t.findKeyVersion(key, model.LatestVersion); newest != nil {
+	newest := t.findKeyVersion(key, model.LatestVersion)
+	if newest != nil {
 		newestVersion = newest.Version
 	}
 	if newestVersion != command.IfNewest {
 		return result, model.Errorf(model.CodePreconditionFailed, "the newest version is %d, expected %d",
 			newestVersion, command.IfNewest)
 	}
-	if command.IfUnchangedAfter != 0 && t.Format >= model.Format4 && key.current != nil &&
-		key.current.WrittenIndex > command.IfUnchangedAfter {
+	if command.IfUnchangedAfter != 0 && t.Format >= model.Format4 && newest != nil &&
+		newest.WrittenIndex > command.IfUnchangedAfter {
 		return result, model.Errorf(model.CodePreconditionFailed, "the object changed at log index %d, after %d",
-			key.current.WrittenIndex, command.IfUnchangedAfter)
+			newest.WrittenIndex, command.IfUnchangedAfter)
 	}
 	if (command.SourceBucket == key.Bucket || command.SourceVersion == 0) &&
 		key.bucket.Versioning != model.VersioningEnabled {

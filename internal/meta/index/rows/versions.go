@@ -14,7 +14,7 @@ import (
 type Version struct {
 	model.Object
 	// WrittenIndex is the log index that created the version (invariant I6). From model.Format4, a change of
-	// the current version's tags or ACL renews it.
+	// the current version's tags or ACL renews it, and so does the removal that makes a version the newest.
 	WrittenIndex model.LogIndex
 	IsCurrent    bool
 }
