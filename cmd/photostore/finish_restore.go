@@ -9,12 +9,12 @@ import (
 	"os"
 	"slices"
 
-	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/ops/fsck"
+	"photostore/internal/ops/indexread"
 	"photostore/internal/ops/salvage"
 )
 
@@ -134,11 +134,11 @@ func (c *finishRestoreCommand) runSteps(
 func copyBackUnlessRolledBack(
 	ctx context.Context, client *metaclient.Client, output, listing io.Writer,
 ) (*salvage.CopyBackReport, error) {
-	result, _, err := client.Query(ctx, indexquery.Query{Settings: true})
+	history, settings, _, err := indexread.ReadRestores(ctx, client)
 	if err != nil {
 		return nil, err
 	}
-	if result.Settings.RestoreKind == model.RestoreRollback {
+	if history.GetChain(settings.InterruptedRestoreCount).HasKind(model.RestoreRollback) {
 		fmt.Fprintln(output, "No salvaged upload is copied back, since it may be the mistake that --until undid.\n"+
 			"Delete any that are, and then run `photostore copy-back`.")
 		return nil, nil

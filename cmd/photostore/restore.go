@@ -63,9 +63,11 @@ func (f *lineageFlags) reportNewLineage(ctx context.Context) error {
 		return err
 	}
 	var completeUntil int64
-	for _, point := range result.Restores.GetChain(settings.Settings.InterruptedRestoreCount) {
-		completeUntil = cmp.Or(completeUntil, point.Time)
+	chain := result.Restores.GetChain(settings.Settings.InterruptedRestoreCount)
+	for _, point := range chain[:len(chain)-1] {
+		completeUntil = cmp.Or(completeUntil, point.ForkTime, point.Time)
 	}
+	completeUntil = cmp.Or(completeUntil, chain[len(chain)-1].Time) // `member resolve` prints its own ForkTime.
 	fmt.Printf("\nThe index has its state of %s. Garbage collection is off, and the cluster is %s to clients.\n",
 		formatTime(time.UnixMilli(completeUntil)), selectText(f.Open, "open", "closed"))
 	fmt.Println("Next, make sure that every data node is running, and run `photostore finish-restore`.")

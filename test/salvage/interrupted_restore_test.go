@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
 )
 
 var stateLinePattern = regexp.MustCompile(`has its state of \S+`)
@@ -89,4 +91,62 @@ func TestErasureCheckCountsFromTheEndOfARestore(t *testing.T) {
 	holders := c.ListErasureHolders(before, "--versions-gone=0s")
 	require.Contains(t, holders, "bucket:versioned")
 	require.NotContains(t, holders, "restore:")
+}
+
+// resolveForkAfter runs writeLostBranch, returns meta-1 to its earlier disk, and resolves the fork.
+func (c *testCluster) resolveForkAfter(writeLostBranch func()) {
+	c.Terminate("meta-1")
+	oldDisk := c.SnapshotDisk("meta-1")
+	c.Start("meta-1")
+	c.WaitForReadiness(c.listAllNames()...)
+	writeLostBranch()
+	c.RollBackDisk("meta-1", oldDisk)
+	c.Start("meta-1")
+	c.waitForFence()
+	c.Run("member", "resolve", "meta-1")
+}
+
+func TestResolutionOfAnUnfinishedRollbackCopiesNothingBack(t *testing.T) {
+	c, archive := startUnreplicatedCluster(t, 1), t.TempDir()
+	c.putText(c.photos, "photo", "expected", "")
+	c.Run("collection", "off")
+	follower := c.StartBackupFollower(archive)
+	c.WaitUntilArchived(archive)
+	require.NoError(t, follower.Process.Kill())
+	until := time.Now().Format(time.RFC3339Nano)
+	c.putText(c.photos, "photo", "mistake", "")
+	c.wipeMembers()
+	c.Run("restore", "--open", "--until", until, archive)
+	c.resolveForkAfter(func() { c.putText(c.photos, "unrelated", "discarded", "") })
+
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForReadiness("gateway-1")
+	c.photos.RequireObject("photo", []byte("expected"))
+}
+
+// The kept branch has a delete that is newer than the overwrite of the discarded branch.
+func TestRestoreOfAnUnfinishedResolutionCopiesTheDiscardedBranchBack(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	c.putText(c.photos, "edited", "outdated", "")
+	c.putText(c.photos, "unrelated", "deleted", "")
+	c.Terminate("meta-1")
+	oldDisk := c.SnapshotDisk("meta-1")
+	c.Start("meta-1")
+	c.WaitForReadiness(c.listAllNames()...)
+	c.putText(c.photos, "edited", "expected", "")
+	c.WaitForGracePeriods(1) // The data node learns of this branch from its heartbeats.
+	c.Terminate("data-1", "gateway-1")
+	c.RollBackDisk("meta-1", oldDisk)
+	c.Start("meta-1")
+	c.WaitForReadiness("meta-1")
+	c.Run("member", "confirm")
+	c.Start("gateway-1")
+	harness.WaitUntil(t, func() error { return c.photos.DeleteObject(t.Context(), "unrelated") })
+	c.Start("data-1")
+	c.waitForFence()
+	c.Run("member", "resolve", "meta-1")
+
+	c.runDrill(c.takeBackup())
+	c.photos.RequireObject("edited", []byte("expected"))
 }

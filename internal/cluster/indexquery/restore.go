@@ -17,6 +17,9 @@ type RestorePoint struct {
 	MutationTime int64 `cbor:"6,keyasint,omitempty"`
 	// ForkTime, unless zero, precedes the changes that a resolution has discarded. It needs model.Format4.
 	ForkTime int64 `cbor:"151,keyasint,omitempty"`
+	// Kind is valid only for the points of a RestoreChain. It is stored, from model.Format4 on, when another restore
+	// continues this one. indexread.ReadRestores sets that of the last point from model.Settings.RestoreKind.
+	Kind model.RestoreKind `cbor:"171,keyasint,omitempty"`
 }
 
 // RestoredChangeQuery asks whether a key was deleted or updated in place in the last one to two grace periods

@@ -3,6 +3,8 @@ package indexquery
 import (
 	"slices"
 	"time"
+
+	"photostore/internal/cluster/model"
 )
 
 // RestoreChain has the points of the last restore and of the interrupted restores that it continues, oldest first.
@@ -24,4 +26,9 @@ func (c RestoreChain) FindPoint(writtenAt time.Time) RestorePoint {
 		index--
 	}
 	return c[index]
+}
+
+// HasKind reports whether any restore of the chain has kind.
+func (c RestoreChain) HasKind(kind model.RestoreKind) bool {
+	return slices.ContainsFunc(c, func(point RestorePoint) bool { return point.Kind == kind })
 }

@@ -27,8 +27,10 @@ func (c *checker) applyRestores(ctx context.Context) ([]Holder, error) {
 			"run `photostore finish-restore`, repeat the deletes, and run `photostore open`"}}, nil
 	}
 	// After a fork or an adoption, the index may have lost changes of any age.
+	chain := history.Restores.GetChain(settings.InterruptedRestoreCount)
+	hasFork := settings.RestoreKind == model.RestoreUnknown || chain[:len(chain)-1].HasKind(model.RestoreUnknown)
 	followsBackup := func(value time.Time) bool {
-		return settings.RestoreKind == model.RestoreUnknown || slices.ContainsFunc(points,
+		return hasFork || slices.ContainsFunc(points,
 			func(point indexquery.RestorePoint) bool { return point.Time < value.UnixMilli() })
 	}
 	if len(points) > 0 && settings.RestoreEndedAt == 0 && (followsBackup(c.Before) || followsBackup(c.VersionsGoneAt)) {

@@ -33,6 +33,25 @@ func RunQuery(
 	return results[0], state, nil
 }
 
+// ReadRestores returns the restore points, with the Kind of the last one set, and the settings.
+func ReadRestores(
+	ctx context.Context, index Index,
+) (*indexquery.RestoreHistory, *model.Settings, indexquery.State, error) {
+	restores, state, err := RunQuery(ctx, index, indexquery.Query{Restores: true})
+	if err != nil {
+		return nil, nil, state, err
+	}
+	result, state, err := RunQuery(ctx, index, indexquery.Query{Settings: true})
+	if err != nil {
+		return nil, nil, state, err
+	}
+	history := *restores.Restores
+	if history.Points = slices.Clone(history.Points); len(history.Points) > 0 {
+		history.Points[len(history.Points)-1].Kind = result.Settings.RestoreKind
+	}
+	return &history, result.Settings, state, nil
+}
+
 // FindBucket returns nil if no bucket has the name.
 func FindBucket(ctx context.Context, index Index, name string) (*model.Bucket, error) {
 	result, _, err := RunQuery(ctx, index,

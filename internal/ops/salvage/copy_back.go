@@ -78,7 +78,7 @@ type copier struct {
 // and destroys no content: a version that an upload replaces moves to a bucket beside the original.
 // It can be interrupted and repeated.
 func CopyBack(ctx context.Context, index *metaclient.Client, options CopyBackOptions) (*CopyBackReport, error) {
-	history, _, err := index.Query(ctx, indexquery.Query{Restores: true})
+	history, settings, _, err := indexread.ReadRestores(ctx, index)
 	if err != nil {
 		return nil, err
 	}
@@ -92,16 +92,12 @@ func CopyBack(ctx context.Context, index *metaclient.Client, options CopyBackOpt
 			UploadCounts: map[Outcome]int64{}, AmbiguousKeyCounts: map[Ambiguity]int64{}, CreatedBuckets: []string{},
 		},
 	}
-	settings, _, err := index.Query(ctx, indexquery.Query{Settings: true})
-	if err != nil {
-		return nil, err
-	}
-	c.chain = history.Restores.GetChain(settings.Settings.InterruptedRestoreCount)
-	c.wasOpen = settings.Settings.WasOpenBetweenRestores
+	c.chain = history.GetChain(settings.InterruptedRestoreCount)
+	c.wasOpen = settings.WasOpenBetweenRestores
 	c.lastRestoredID = c.chain[0].LastID
-	c.hasAdmittedKey = settings.Settings.AdmittedAccessKey != ""
-	if settings.Settings.RestoreKind != model.RestoreUnknown {
-		c.completeUntil = time.UnixMilli(history.Restores.GetLastPoint().Time)
+	c.hasAdmittedKey = settings.AdmittedAccessKey != ""
+	if settings.RestoreKind != model.RestoreUnknown {
+		c.completeUntil = time.UnixMilli(history.GetLastPoint().Time)
 	}
 	if err := c.publishConfirmedKeys(ctx); err != nil {
 		return nil, err
@@ -210,7 +206,8 @@ func (c *copier) recreateBucket(ctx context.Context, template *model.Bucket) err
 func (c *copier) reportSteps(name ObjectName, bucket *model.Bucket, steps []copyStep, ambiguity Ambiguity) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isRecreated := bucket.Creator == recreatedBucketCreator || bucket.Creator == confirmedBucketCreator
+	isRecreated := (bucket.Creator == recreatedBucketCreator || bucket.Creator == confirmedBucketCreator) &&
+		(bucket.ID == 0 || uint64(bucket.ID) > c.lastRestoredID)
 	if isRecreated && slices.ContainsFunc(steps, func(step copyStep) bool { return step.outcome.IsCopied() }) &&
 		!slices.Contains(c.report.CreatedBuckets, bucket.Name) {
 		c.report.CreatedBuckets = append(c.report.CreatedBuckets, bucket.Name)
@@ -253,13 +250,21 @@ func (c *copier) readTarget(
 	target.lastRestoredID, target.isConfirmed = c.lastRestoredID, c.ConfirmedKeys[name]
 	target.completeUntil = c.completeUntil
 	target.isPublicByPolicy = c.IsPublicByPolicy(bucket, name.Key)
-	checksAbsence := bucket.Creator != recreatedBucketCreator && !c.IncludesAbsentKeys
+	checksAbsence := !c.hasEveryDeleteMarker(bucket, uploads) && !c.IncludesAbsentKeys
 	target.mayBeDeleted, target.mayBeDeletedBetweenRestores = hasClients && checksAbsence, c.wasOpen && checksAbsence
 	target.chain = c.chain
 	if err == nil {
 		err = c.readEarlierRuns(ctx, name, uploads, &target)
 	}
 	return bucket, target, err
+}
+
+// hasEveryDeleteMarker reports whether CopyBack creates bucket, or has created it since the restore that lost uploads,
+// and no lifecycle rule can have removed the marker of a client's DELETE. uploads are oldest first.
+func (c *copier) hasEveryDeleteMarker(bucket *model.Bucket, uploads []*model.Object) bool {
+	point := c.chain.FindPoint(getWrittenAt(uploads[len(uploads)-1]))
+	return bucket.Creator == recreatedBucketCreator && len(bucket.Lifecycle) == 0 &&
+		(bucket.ID == 0 || uint64(bucket.ID) > point.LastID)
 }
 
 // readEarlierRuns sets the fields of target that describe what CopyBack has done to the key.

@@ -76,8 +76,8 @@ func (k targetKey) selectRestorePoint(upload *model.Object) targetKey {
 		return k
 	}
 	point := k.chain.FindPoint(getWrittenAt(upload))
-	k.lastRestoredID = point.LastID
-	if !k.completeUntil.IsZero() {
+	k.lastRestoredID, k.completeUntil = point.LastID, time.Time{}
+	if point.Kind != model.RestoreUnknown {
 		k.completeUntil = time.UnixMilli(point.Time)
 	}
 	k.mayBeDeleted = k.mayBeDeleted || (k.mayBeDeletedBetweenRestores && point != k.chain[len(k.chain)-1])

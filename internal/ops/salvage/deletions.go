@@ -75,7 +75,7 @@ func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName,
 		return false, nil
 	}
 	// The end of a restore drops the recent changes, and lets the index trim its deletion log.
-	if s.isFinished || (s.isRestoredFromBackup && s.precedesRecentChanges(found, point)) {
+	if s.isFinished || (point.Kind != model.RestoreUnknown && s.precedesRecentChanges(found, point)) {
 		return true, nil
 	}
 	bucket, err := s.buckets.findBucket(ctx, bucketName)
@@ -83,7 +83,7 @@ func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName,
 		return false, err
 	}
 	versions, err := indexread.ReadKey(ctx, s.index, bucket, key)
-	if err != nil || (len(versions) > 0 && s.mayFollowRequest(versions[0], arrivedAt)) {
+	if err != nil || (len(versions) > 0 && mayFollowRequest(versions[0], arrivedAt, point.Kind)) {
 		return true, err
 	}
 	query := &indexquery.RestoredChangeQuery{Name: bucketName}
@@ -127,8 +127,8 @@ func (s *salvager) precedesRecentChanges(found *upload, point indexquery.Restore
 
 // mayFollowRequest reports whether version may be newer than a request that a gateway received at arrivedAt.
 // After a fork, the margin of maxRequestAge would also exclude the acknowledged overwrites of the other branches.
-func (s *salvager) mayFollowRequest(version *model.Object, arrivedAt int64) bool {
-	if s.isRestoredFromBackup || version.IsDeleteMarker {
+func mayFollowRequest(version *model.Object, arrivedAt int64, kind model.RestoreKind) bool {
+	if kind != model.RestoreUnknown || version.IsDeleteMarker {
 		arrivedAt -= maxRequestAge.Milliseconds()
 	}
 	return version.ModifiedAt > arrivedAt

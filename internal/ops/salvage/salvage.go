@@ -112,8 +112,6 @@ type salvager struct {
 	history                 *indexquery.RestoreHistory
 	trustedPoints           []indexquery.RestorePoint
 	interruptedRestoreCount int
-	// isRestoredFromBackup is false after a fork or an adoption, when the index may lack uploads of any age.
-	isRestoredFromBackup bool
 	// isFinished means that the run is for disks that have missed the end of the restore.
 	isFinished  bool
 	gracePeriod time.Duration
@@ -196,20 +194,15 @@ func (s *salvager) loadCluster(ctx context.Context) (err error) {
 	if isRefused := s.importDataKeys(ctx); isRefused {
 		return errFormatLacksDataKeys
 	}
-	result, _, err := s.index.Query(ctx, indexquery.Query{Restores: true})
+	history, settings, state, err := indexread.ReadRestores(ctx, s.index)
 	if err != nil {
 		return err
 	}
-	s.history = result.Restores
-	result, state, err := s.index.Query(ctx, indexquery.Query{Settings: true})
-	if err != nil {
-		return err
-	}
-	s.isRestoredFromBackup = result.Settings.RestoreKind != model.RestoreUnknown
-	s.isFinished = !result.Settings.NeedsSalvage(state.Lineage)
-	s.interruptedRestoreCount = result.Settings.InterruptedRestoreCount
-	s.gracePeriod = result.Settings.GCGrace
-	s.trustedPoints = selectTrustedPoints(s.history.Points, result.Settings, state.Lineage)
+	s.history = history
+	s.isFinished = !settings.NeedsSalvage(state.Lineage)
+	s.interruptedRestoreCount = settings.InterruptedRestoreCount
+	s.gracePeriod = settings.GCGrace
+	s.trustedPoints = selectTrustedPoints(s.history.Points, settings, state.Lineage)
 	s.keys, s.report.Lineage, err = readDataKeys(ctx, s.index)
 	return err
 }

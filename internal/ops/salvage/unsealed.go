@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
 )
 
 // mayUnsealedUploadUndoChange is mayUndoChange for an upload of format 1, which has a generation but no time.
@@ -21,7 +22,7 @@ func (s *salvager) mayUnsealedUploadUndoChange(
 	if point.LastID == 0 || followsBackup {
 		return false, nil
 	}
-	if s.isFinished || found.hasIndexedRecordOfKey || (s.isRestoredFromBackup && isBelowFloor) ||
+	if s.isFinished || found.hasIndexedRecordOfKey || (point.Kind != model.RestoreUnknown && isBelowFloor) ||
 		s.isPartlyCollected(found, point) {
 		return true, nil
 	}

@@ -21,7 +21,7 @@ const (
 // StartLineage turns a backup into the first state of a new lineage. now is in milliseconds since the
 // Unix epoch.
 func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
-	kind = t.recordInterruptedRestore(kind)
+	t.recordInterruptedRestore()
 	keptCount := max(maxRestorePointCount-1, t.Settings.InterruptedRestoreCount)
 	kept := t.RestorePoints[max(0, len(t.RestorePoints)-keptCount):]
 	t.RestorePoints = append(slices.Clone(kept), indexquery.RestorePoint{
@@ -53,22 +53,21 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 }
 
 // recordInterruptedRestore notes whether a new restore continues an unfinished one, whose uploads the index may
-// still lack. It returns the kind of both together: the uploads that a rollback has removed may still be mistakes.
-func (t *Transaction) recordInterruptedRestore(kind model.RestoreKind) model.RestoreKind {
+// still lack.
+func (t *Transaction) recordInterruptedRestore() {
 	settings := &t.Settings
-	wasRollback := settings.RestoreKind == model.RestoreRollback
-	if t.Format < model.Format4 || !t.IsRestoreUnfinished() || (wasRollback && kind == model.RestoreUnknown) {
+	if t.Format < model.Format4 || !t.IsRestoreUnfinished() {
 		settings.InterruptedRestoreCount, settings.WasOpenBetweenRestores = 0, false
-		return kind
+		return
 	}
 	settings.InterruptedRestoreCount++
 	if !settings.IsClosed || settings.AdmittedAccessKey != "" {
 		settings.WasOpenBetweenRestores = true
 	}
-	if wasRollback {
-		return model.RestoreRollback
+	if count := len(t.RestorePoints); count > 0 {
+		t.RestorePoints = slices.Clone(t.RestorePoints)
+		t.RestorePoints[count-1].Kind = settings.RestoreKind
 	}
-	return kind
 }
 
 // recordResumptionTimes follows a change of the settings from previous.
