@@ -16,3 +16,17 @@ It now takes the upload's time from the receipt of the copy back.
 
 **Tests.** `TestReencryptionOfASalvagedCopyIsADuplicateOfTheUpload` in internal/ops/salvage, and
 `TestReencryptionOfACollectedCopyKeepsTheOrderOfItsUpload` in test/salvage. The latter replaces a unit test that built the wrong descriptor itself.
+# A second restore duplicated an upload whose salvaged copy was re-encrypted
+
+**Found by** the independent test of recent fixes.
+
+**How it showed.** One PUT followed a backup by several grace periods. After a restore, `data-key reencrypt`, a grace period and a second restore of that backup, it had two versions.
+
+**Cause.** The client's blob had a generation ahead of the restored index, so it outlived the salvaged copy that the re-encryption had released.
+The re-encryption named only the salt of that copy, and only the copy named the upload.
+
+**Fix.** The re-encryption of a salvaged copy also records the copy's salvage ID, and later re-encryptions pass it on. Salvage then treats the replaced salt as one of that upload.
+
+**Cost.** About 20 bytes in such a descriptor. The re-encryptions of release 0.3.0 lack the ID.
+
+**Tests.** `TestSecondRestoreReturnsAnUploadOnceIfItsCopyWasReencrypted` in test/salvage, and `TestReencryptionOfACollectedCopyMatchesItsUpload` in internal/ops/salvage.

@@ -49,7 +49,7 @@ func (s *objectStore) WriteVersion(ctx context.Context, version salvage.Version)
 
 // ReplaceBlobs implements salvage.Writer.
 func (s *objectStore) ReplaceBlobs(
-	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader, uploadSalt []byte,
+	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader, origin salvage.UploadOrigin,
 ) error {
 	firstWrittenAt, err := salvage.ReadEffectiveTime(ctx, s.index, bucket.Name, version)
 	if err != nil {
@@ -57,13 +57,13 @@ func (s *objectStore) ReplaceBlobs(
 	}
 	return s.writers.ReplaceBlobs(ctx, bucket, version, content, seal.Descriptor{
 		IsSalvageCopy: salvage.HoldsCopies(bucket), FirstWrittenAt: firstWrittenAt.UnixMicro(),
-		ReplacedSalt: uploadSalt,
+		ReplacedSalt: origin.Salt, ReplacedSalvageID: origin.SalvageID,
 	})
 }
 
 // resealVersion stores the content of version again, under the current data key.
 func (s *objectStore) resealVersion(ctx context.Context, bucket *model.Bucket, version *model.Object) error {
-	uploadSalt, err := salvage.ReadUploadSalt(ctx, s.index, version)
+	origin, err := salvage.ReadUploadOrigin(ctx, s.index, version)
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (s *objectStore) resealVersion(ctx context.Context, bucket *model.Bucket, v
 		return err
 	}
 	defer content.Close()
-	return s.ReplaceBlobs(ctx, bucket, version, content, uploadSalt)
+	return s.ReplaceBlobs(ctx, bucket, version, content, origin)
 }
 
 func checkTransferCount(concurrency int) error {

@@ -133,3 +133,29 @@ func TestSecondRestoreReturnsAnUploadOnceIfTheFirstMissedItsReencryption(t *test
 	versioned.RequireObjects(objects)
 	require.Len(t, listVersionKeys(t, versioned), len(objects))
 }
+
+// The generation of the upload is ahead of the restored index, so collection removes its salvaged copy first.
+func TestSecondRestoreReturnsAnUploadOnceIfItsCopyWasReencrypted(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	versioned := c.CreateVersionedBucket("versioned")
+	backup := c.takeBackup()
+	c.WaitForGracePeriods(5)
+	objects := versioned.PutRandomObjects("small", 1, 100)
+	maps.Copy(objects, versioned.PutRandomObjects("large", 1, 9<<20))
+	c.runDrill(backup)
+	for range 2 {
+		c.rotateDataKey()
+		c.runReencryption()
+	}
+	c.WaitForCollection("data-1")
+	harness.WaitUntil(t, func() error {
+		if count := c.GetStatus().DataNodes[0].BlobCount; count > 6 {
+			return fmt.Errorf("the disk has %d blobs, expected at most 3 uploaded and 3 re-encrypted ones", count)
+		}
+		return nil
+	})
+
+	c.runDrill(backup)
+	versioned.RequireObjects(objects)
+	require.Len(t, listVersionKeys(t, versioned), len(objects))
+}

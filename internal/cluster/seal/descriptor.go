@@ -53,6 +53,8 @@ type Descriptor struct {
 	// ReplacedSalt is set with ResealedVersion, and is the salt of that version's first blob before any
 	// re-encryption.
 	ReplacedSalt []byte `cbor:"13,keyasint,omitempty"`
+	// ReplacedSalvageID is the salvage ID of the upload, if the blob with ReplacedSalt was a salvaged copy.
+	ReplacedSalvageID string `cbor:"171,keyasint,omitempty"`
 	// IsConditionVerified means that IfMatch and IfAbsent held just before WrittenAt. It needs model.Format4.
 	IsConditionVerified bool `cbor:"14,keyasint,omitempty"`
 	// MatchPromotedAt is model.Object.PromotedAt of the version that satisfied IfMatch then.

@@ -29,18 +29,32 @@ func (c *copier) isCopyOfPublicUpload(ctx context.Context, name ObjectName, vers
 	return !isOtherVersion && err == nil, err
 }
 
-// ReadUploadSalt returns seal.Descriptor.ReplacedSalt for a re-encryption of version. Every re-encryption names the
+// UploadOrigin is seal.Descriptor.ReplacedSalt and seal.Descriptor.ReplacedSalvageID.
+type UploadOrigin struct {
+	Salt      []byte
+	SalvageID string
+}
+
+func getReplacedOrigin(descriptor *seal.Descriptor) UploadOrigin {
+	return UploadOrigin{Salt: descriptor.ReplacedSalt, SalvageID: descriptor.ReplacedSalvageID}
+}
+
+// ReadUploadOrigin returns the origin for a re-encryption of version. Every re-encryption names the
 // client's upload, because the ones between them may be collected or on other disks.
-func ReadUploadSalt(ctx context.Context, index *metaclient.Client, version *model.Object) ([]byte, error) {
+func ReadUploadOrigin(ctx context.Context, index *metaclient.Client, version *model.Object) (UploadOrigin, error) {
 	first := version.Seals.GetSeal(0)
 	if first.IsZero() {
-		return nil, nil
+		return UploadOrigin{}, nil
 	}
-	descriptor, err := readDescriptor(ctx, index, version.Blobs[0].ID)
+	descriptor, err := readDescriptor(ctx, index, version.Blobs[len(version.Blobs)-1].ID)
 	if descriptor != nil && descriptor.ResealedVersion != 0 {
-		return descriptor.ReplacedSalt, nil
+		return getReplacedOrigin(descriptor), nil
 	}
-	return first.Salt[:], err
+	origin := UploadOrigin{Salt: first.Salt[:]}
+	if descriptor != nil && descriptor.IsSalvageCopy && descriptor.Summary != nil {
+		origin.SalvageID = findHeader(descriptor.Summary, idHeader)
+	}
+	return origin, err
 }
 
 // readDescriptor returns nil for a blob of format 1.

@@ -27,6 +27,20 @@ func listSalts(copies []*upload) (salts []string) {
 	return slices.Compact(salts)
 }
 
+// addSaltsOfCollectedCopies adds to upload.salts those of the salvaged copies of which only a re-encryption remains.
+func addSaltsOfCollectedCopies(uploads []*upload, uploadsByID map[string][]*upload) {
+	for _, found := range uploads {
+		if found.last == nil || found.last.ReplacedSalvageID == found.id {
+			continue
+		}
+		for _, original := range uploadsByID[found.last.ReplacedSalvageID] {
+			if salt := string(found.last.ReplacedSalt); !slices.Contains(original.salts, salt) {
+				original.salts = append(original.salts, salt)
+			}
+		}
+	}
+}
+
 // listFormerSalts omits a salt for whose re-encryption u stands already, because a further one is another version.
 // It returns nothing for a copy that CopyBack leaves: a re-encryption proves the commit, and must then return.
 func (u *upload) listFormerSalts() (salts []string) {

@@ -22,6 +22,7 @@ func removeReencryptedDuplicates(uploads []*upload, uploadsByID map[string][]*up
 	for _, found := range uploads {
 		found.salts, found.reencryptions = listSalts(uploadsByID[found.id]), found.listRecordedReencryptions()
 	}
+	addSaltsOfCollectedCopies(uploads, uploadsByID)
 	uploads, isMatched := removeReplacedUploads(uploads)
 	reencryptions := map[model.VersionID][]*upload{}
 	for _, found := range uploads {
@@ -195,12 +196,12 @@ func (s *salvager) repeatReencryption(ctx context.Context, found *upload, bucket
 	}
 	bucket, err := s.buckets.findBucket(ctx, bucketName)
 	if err == nil && s.Writer != nil {
-		uploadSalt := found.last.ReplacedSalt
+		origin := getReplacedOrigin(found.last)
 		if first := version.Seals.GetSeal(0); found.last.ResealedVersion != version.Version && !first.IsZero() {
-			uploadSalt = first.Salt[:]
+			origin = UploadOrigin{Salt: first.Salt[:]}
 		}
 		content := &contentReader{ctx: ctx, salvager: s, pieces: found.pieces}
-		err = s.Writer.ReplaceBlobs(ctx, bucket, version, content, uploadSalt)
+		err = s.Writer.ReplaceBlobs(ctx, bucket, version, content, origin)
 	}
 	if model.CodeOf(err) == model.CodePreconditionFailed {
 		return // The version has been deleted or has got new blobs since it was read.

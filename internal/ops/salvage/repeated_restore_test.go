@@ -95,3 +95,21 @@ func TestUploadFromAnAbsentDiskMatchesACopyOfItsCollectedReencryption(t *testing
 		require.Equal(t, expected, objects)
 	}
 }
+
+// Versions that shared the blobs of the copy return once each.
+func TestReencryptionOfACollectedCopyMatchesItsUpload(t *testing.T) {
+	for versionCount, expected := range map[model.VersionID][][]int{1: {{0}}, 2: {{0}, {3}}} {
+		var d disk
+		d.addRecord(10, &seal.Descriptor{Transfer: 1, Summary: &model.Object{}})
+		copySeal := d.addRecord(10, &seal.Descriptor{Transfer: 2})
+		for index := range versionCount {
+			d.addRecord(10, &seal.Descriptor{
+				Transfer: 3 + uint64(index), Summary: &model.Object{},
+				ResealedVersion: 7 + index, ReplacedSalt: copySeal.Salt[:], ReplacedSalvageID: "0000000000000001",
+			})
+		}
+		d.records = slices.Delete(d.records, 1, 2)
+		objects, _ := d.assemble(t)
+		require.Equal(t, expected, objects)
+	}
+}

@@ -47,9 +47,9 @@ const maxListedFailures = 100
 type Writer interface {
 	WriteVersion(ctx context.Context, version Version) error
 	// ReplaceBlobs stores content, which is the body of version, and gives the version the new blobs.
-	// uploadSalt becomes their seal.Descriptor.ReplacedSalt.
+	// Their descriptors record origin.
 	ReplaceBlobs(
-		ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader, uploadSalt []byte,
+		ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader, origin UploadOrigin,
 	) error
 }
 
