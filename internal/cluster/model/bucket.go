@@ -80,3 +80,15 @@ const InternalBucketPrefix = "."
 
 // IsInternalBucket reports whether name begins with InternalBucketPrefix.
 func IsInternalBucket(name string) bool { return strings.HasPrefix(name, InternalBucketPrefix) }
+
+// RecoveryCreatorPrefix begins Bucket.Creator if salvage or the copy back has created the bucket. No access key ID
+// contains a space.
+const RecoveryCreatorPrefix = "photostore "
+
+// IsCreatedByRecovery reports whether Creator begins with RecoveryCreatorPrefix.
+func (b *Bucket) IsCreatedByRecovery() bool {
+	return strings.HasPrefix(b.Creator, RecoveryCreatorPrefix)
+}
+
+// SalvageCreator is Bucket.Creator of the buckets that hold the copies and receipts of salvage.
+const SalvageCreator = RecoveryCreatorPrefix + "salvage"

@@ -19,7 +19,7 @@ const (
 	replacedBucketPrefix = "replaced-"
 	maxBucketNameSize    = 63
 	// bucketCreator marks the buckets that salvage may write to. No access key has this ID.
-	bucketCreator = "photostore salvage"
+	bucketCreator = model.SalvageCreator
 )
 
 // HoldsCopies reports whether salvage has created bucket for copies of another bucket's objects.

@@ -23,9 +23,9 @@ const (
 	// copyBackConcurrency is the number of keys in progress. Their commands share batches.
 	copyBackConcurrency = 256
 	// recreatedBucketCreator marks an original bucket that the index lacked.
-	recreatedBucketCreator = "photostore copy-back"
+	recreatedBucketCreator = model.RecoveryCreatorPrefix + "copy-back"
 	// confirmedBucketCreator replaces it if a client may have deleted the bucket, and with it the keys' history.
-	confirmedBucketCreator = "photostore copy-back --keys"
+	confirmedBucketCreator = model.RecoveryCreatorPrefix + "copy-back --keys"
 )
 
 // ObjectName is a key in an original bucket.

@@ -65,7 +65,7 @@ func (t *Transaction) createBucket(bucket model.Bucket) error {
 	if err := t.checkBucketUnchanged(bucket.Name, t.batch.knownIndex); err != nil {
 		return err
 	}
-	if len(t.BucketsByName) >= maxBucketCount {
+	if t.exceedsBucketLimit(&bucket) {
 		return model.Errorf(model.CodeTooManyBuckets, "the cluster has %d buckets, which is the limit", maxBucketCount)
 	}
 	if err := t.validateBucket(&bucket); err != nil {
@@ -74,6 +74,24 @@ func (t *Transaction) createBucket(bucket model.Bucket) error {
 	bucket.ID, bucket.CreatedAt = model.BucketID(t.assignID()), t.batch.time
 	t.storeBucket(&bucket)
 	return nil
+}
+
+// exceedsBucketLimit reports whether created must be refused. From model.Format4 on, the limit refuses no bucket that
+// a restore needs, and does not count those of salvage, which has at most three for each other bucket.
+func (t *Transaction) exceedsBucketLimit(created *model.Bucket) bool {
+	bucketCount := len(t.BucketsByName)
+	if bucketCount < maxBucketCount || t.Format < model.Format4 {
+		return bucketCount >= maxBucketCount
+	}
+	if created.IsCreatedByRecovery() {
+		return false
+	}
+	for _, bucket := range t.BucketsByName {
+		if bucket.Creator == model.SalvageCreator {
+			bucketCount--
+		}
+	}
+	return bucketCount >= maxBucketCount
 }
 
 func (t *Transaction) validateBucket(bucket *model.Bucket) error {
