@@ -35,12 +35,7 @@ func (f *follower) runCheckpoints(ctx context.Context, current *chain) {
 	}
 	var backoff wait.Backoff
 	wait.RunSteps(ctx, f.checkpointWakeups, func() time.Duration {
-		f.filesMutex.Lock()
-		err := removeExpiredFiles(f.Directory, time.Now().Add(-f.Retention))
-		f.filesMutex.Unlock()
-		if err != nil {
-			f.Logger.Warn("the archive has damaged or expired files", "error", err)
-		}
+		f.applyRetention()
 		// The absolute value keeps a clock that was wrong from postponing the checkpoint.
 		if delay := f.CheckpointInterval - time.Since(time.UnixMilli(f.checkpointAt.Load())).Abs(); delay > 0 {
 			return min(delay, retentionInterval)
@@ -52,6 +47,14 @@ func (f *follower) runCheckpoints(ctx context.Context, current *chain) {
 		backoff.Reset()
 		return 0
 	})
+}
+
+func (f *follower) applyRetention() {
+	f.filesMutex.Lock()
+	defer f.filesMutex.Unlock()
+	if err := removeExpiredFiles(f.Directory, time.Now().Add(-f.Retention)); err != nil {
+		f.Logger.Warn("the archive has damaged or expired files", "error", err)
+	}
 }
 
 // setNewestCheckpoint requires filesMutex.

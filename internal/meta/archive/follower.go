@@ -120,6 +120,11 @@ func (f *follower) openNewestChain(ctx context.Context) (*chain, error) {
 	if err != nil {
 		return nil, err
 	}
+	// These removals precede the first write, which fails on a full disk.
+	if err := os.RemoveAll(filepath.Join(f.Directory, partialName)); err != nil {
+		return nil, err
+	}
+	f.applyRetention()
 	switch newest := loadChain(f.Directory, f.record.NewestChain); {
 	case newest.recordDamage != nil:
 		f.Logger.Error("starting again from a new checkpoint", "cause", newest.recordDamage)
