@@ -142,6 +142,7 @@ func TestRestoreOfAnUnfinishedResolutionCopiesTheDiscardedBranchBack(t *testing.
 	c.WaitForReadiness("meta-1")
 	c.Run("member", "confirm")
 	c.Start("gateway-1")
+	c.AddNodes(harness.RoleData, 1) // A commit needs a data node as its witness.
 	harness.WaitUntil(t, func() error { return c.photos.DeleteObject(t.Context(), "unrelated") })
 	c.Start("data-1")
 	c.waitForFence()

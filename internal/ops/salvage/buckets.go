@@ -120,3 +120,22 @@ func (c *bucketCache) listVersions(ctx context.Context, bucketName, key string) 
 	}
 	return indexread.ReadKey(ctx, c.index, bucket, key)
 }
+
+// versionCache keeps the time for the uploads of one key linear in their number. It is not safe for concurrent use.
+type versionCache map[ObjectName][]*model.Object
+
+// listVersions is bucketCache.listVersions with the limit of indexread.RefreshKey.
+func (c versionCache) listVersions(
+	ctx context.Context, buckets *bucketCache, bucketName, key string,
+) ([]*model.Object, error) {
+	name := ObjectName{Bucket: bucketName, Key: key}
+	bucket, err := buckets.findBucket(ctx, bucketName)
+	if err != nil {
+		return nil, err
+	}
+	versions, err := indexread.RefreshKey(ctx, buckets.index, bucket, key, c[name])
+	if err == nil {
+		c[name] = versions
+	}
+	return versions, err
+}

@@ -301,7 +301,7 @@ func (c *copier) readReplacedVersions(ctx context.Context, name ObjectName) ([]*
 func (c *copier) linkUploads(
 	ctx context.Context, source, bucket *model.Bucket, uploads []*model.Object, steps []copyStep, target targetKey,
 ) (receipts []model.Object, err error) {
-	var newestVersion, nullVersion model.VersionID
+	var newestVersion, nullVersion, keptVersion model.VersionID
 	for _, version := range slices.Backward(target.versions) {
 		newestVersion = version.Version
 		if version.IsNullVersion && !version.IsDeleteMarker {
@@ -317,7 +317,7 @@ func (c *copier) linkUploads(
 			continue
 		}
 		if bucket.Versioning != model.VersioningEnabled && nullVersion != 0 {
-			if err := c.keepReplacedVersion(ctx, bucket, upload.Key, nullVersion); err != nil {
+			if keptVersion, err = c.keepReplacedVersion(ctx, bucket, upload.Key, nullVersion, keptVersion); err != nil {
 				return nil, err
 			}
 		}
@@ -336,31 +336,32 @@ func (c *copier) linkUploads(
 }
 
 // keepReplacedVersion saves a version that is about to be overwritten, because the upload that replaces
-// it may never have been acknowledged.
+// it may never have been acknowledged. It returns the new version. newestKept is its last result for key, or zero.
 func (c *copier) keepReplacedVersion(
-	ctx context.Context, bucket *model.Bucket, key string, version model.VersionID,
-) error {
+	ctx context.Context, bucket *model.Bucket, key string, version, newestKept model.VersionID,
+) (model.VersionID, error) {
 	archiveName := formatBucketName(replacedBucketPrefix, bucket.Name)
 	archive, err := c.buckets.ensureOwnBucket(ctx, buildSalvageBucket(archiveName))
 	if err == nil {
 		err = c.buckets.removeImplicitExpiry(ctx, archive)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	kept, err := indexread.ReadKey(ctx, c.index, archive, key)
-	if err != nil {
-		return err
+	if newestKept == 0 {
+		kept, err := indexread.ReadKey(ctx, c.index, archive, key)
+		if err != nil {
+			return 0, err
+		}
+		if len(kept) > 0 {
+			newestKept = kept[0].Version
+		}
 	}
-	link := &indexcmd.LinkVersion{
+	result, err := c.index.Commit(ctx, indexcmd.Command{LinkVersion: &indexcmd.LinkVersion{
 		Target:       indexcmd.ObjectKey{Bucket: archive.ID, Key: key},
-		SourceBucket: bucket.ID, SourceVersion: version, KeepsKeyPrivate: true,
-	}
-	if len(kept) > 0 {
-		link.IfNewest = kept[0].Version
-	}
-	_, err = c.index.Commit(ctx, indexcmd.Command{LinkVersion: link})
-	return err
+		SourceBucket: bucket.ID, SourceVersion: version, IfNewest: newestKept, KeepsKeyPrivate: true,
+	}})
+	return result.Version, err
 }
 
 // removeCopiedUploads replaces the copies in the salvage bucket by receipts, so that a later DELETE of

@@ -82,8 +82,8 @@ func (s *salvager) mayUndoChange(ctx context.Context, found *upload, bucketName,
 	if err != nil {
 		return false, err
 	}
-	versions, err := indexread.ReadKey(ctx, s.index, bucket, key)
-	if err != nil || (len(versions) > 0 && mayFollowRequest(versions[0], arrivedAt, point.Kind)) {
+	versions, err := indexread.ResolveVersions(ctx, s.index, []indexquery.ResolveQuery{{Bucket: bucketName, Key: key}})
+	if err != nil || (versions[0] != nil && mayFollowRequest(versions[0], arrivedAt, point.Kind)) {
 		return true, err
 	}
 	query := &indexquery.RestoredChangeQuery{Name: bucketName}

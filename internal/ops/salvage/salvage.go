@@ -250,7 +250,7 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	if err != nil {
 		return err
 	}
-	unmatchedVersions := indexedVersions
+	unmatchedVersions, cache := indexedVersions, versionCache{}
 	pieces = s.addFragments(pieces, fragments)
 	uploads := assembleUploads(pieces, s.report.Lineage,
 		func(first, second *upload) bool { return s.hasEqualContent(ctx, first, second) })
@@ -272,7 +272,7 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 			}
 			continue
 		}
-		isDone, err := s.salvageUpload(ctx, found, bucket, key)
+		isDone, err := s.salvageUpload(ctx, found, bucket, key, cache)
 		if first := found.pieces[0]; isDone && found.position == "" && first.hasSiblings() {
 			err = s.removeFragments(ctx, fragments, formatOrigin(first.descriptor))
 		}
@@ -284,7 +284,9 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 }
 
 // salvageUpload reports whether this run or an earlier one has salvaged found.
-func (s *salvager) salvageUpload(ctx context.Context, found *upload, bucket, key string) (isDone bool, err error) {
+func (s *salvager) salvageUpload(
+	ctx context.Context, found *upload, bucket, key string, cache versionCache,
+) (isDone bool, err error) {
 	destinationBucket, destinationKey := found.formatDestination(bucket, key)
 	receipts := s.listReceiptKeys(found, bucket, key)
 	name := ObjectName{Bucket: bucket, Key: key}
@@ -292,7 +294,7 @@ func (s *salvager) salvageUpload(ctx context.Context, found *upload, bucket, key
 	if found.position != "" {
 		checkedReceipts, writtenReceipts = receipts, receipts[:1]
 	}
-	salvagedVersions, err := s.buckets.listVersions(ctx, destinationBucket, destinationKey)
+	salvagedVersions, err := cache.listVersions(ctx, s.buckets, destinationBucket, destinationKey)
 	if err != nil {
 		return false, err
 	}
@@ -320,7 +322,8 @@ func (s *salvager) salvageUpload(ctx context.Context, found *upload, bucket, key
 		err = s.recountCopies(ctx, found, name, salvagedVersions)
 	}
 	if code := model.CodeOf(err); code == model.CodePreconditionFailed || code == model.CodeNoSuchKey {
-		return s.salvageUpload(ctx, found, bucket, key) // Another run has changed the key since it was read.
+		clear(cache) // Another run has changed the key since it was read.
+		return s.salvageUpload(ctx, found, bucket, key, cache)
 	}
 	if err != nil || (!wasSalvaged && !isWritten) {
 		s.recordFailure(bucket, key, err)

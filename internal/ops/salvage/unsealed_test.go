@@ -15,7 +15,9 @@ func TestUnsealedUploadThatMayPrecedeADeleteIsSuperseded(t *testing.T) {
 	placementMap, err := ring.NewMap(16, 3)
 	require.NoError(t, err)
 	s := &salvager{placementMap: placementMap, history: &indexquery.RestoreHistory{
-		Points: []indexquery.RestorePoint{{Floor: 10, Generation: 18, LastID: lastRestoredID, Kind: model.RestoreBackup}},
+		Points: []indexquery.RestorePoint{
+			{Floor: 10, Generation: 18, LastID: lastRestoredID, Kind: model.RestoreBackup},
+		},
 	}}
 	buildRecord := func(generation model.Generation, copyCount int, isDeleted bool) record {
 		return record{
