@@ -55,6 +55,9 @@ type Batch struct {
 	// DelayedKnownIndexes replaces KnownIndex for the commands at some positions, which the store has
 	// delayed for so long that their clients may have left unnoticed. It needs model.Format2.
 	DelayedKnownIndexes map[int]model.LogIndex `cbor:"11,keyasint,omitempty"`
+	// DeadlineIndexes has the log index that was known at the deadline of a delayed command, if its entry in
+	// DelayedKnownIndexes was raised past the changes of earlier requests. It needs model.Format4.
+	DeadlineIndexes map[int]model.LogIndex `cbor:"260,keyasint,omitempty"`
 }
 
 // BatchResult is the state machine's answer to a Batch.

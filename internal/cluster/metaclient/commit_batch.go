@@ -152,6 +152,12 @@ func (c *Core) buildBatch(batch *CommitBatch, proposals []*Proposal, known *inde
 		if pending.isDelayed {
 			built.DelayedKnownIndexes[position] = pending.knownIndex
 		}
+		if pending.isDelayed && pending.deadlineIndex < pending.knownIndex && known.Format >= model.Format4 {
+			if built.DeadlineIndexes == nil {
+				built.DeadlineIndexes = map[int]model.LogIndex{}
+			}
+			built.DeadlineIndexes[position] = pending.deadlineIndex
+		}
 		// An index of model.Format1 has one known index for the whole batch.
 		if known.Format < model.Format2 {
 			built.KnownIndex = min(built.KnownIndex, pending.knownIndex)

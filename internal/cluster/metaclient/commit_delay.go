@@ -249,7 +249,9 @@ func (c *Core) assignKnownIndex(pending *Proposal, newest *indexquery.State, now
 	if !pending.isDelayed {
 		return nil
 	}
-	known := c.ownWrites.skipEarlierRequests(pending, c.history.findPosition(pending.getDeadline()))
+	atDeadline := c.history.findPosition(pending.getDeadline())
+	pending.deadlineIndex = atDeadline.index
+	known := c.ownWrites.skipEarlierRequests(pending, atDeadline)
 	if known.lineage != newest.Lineage {
 		return model.Errorf(model.CodeUnavailable, "the index was restored while the request was waiting")
 	}

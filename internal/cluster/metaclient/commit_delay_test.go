@@ -101,6 +101,30 @@ func TestDelayedCommandCarriesOldIndexAndItsConflictIsFinal(t *testing.T) {
 	require.ErrorContains(t, err, "restored")
 }
 
+func TestRaisedKnownIndexIsAccompaniedByTheIndexAtTheDeadline(t *testing.T) {
+	group := &fakeGroup{}
+	batches := make(chan indexcmd.Batch, 2)
+	group.onCommit = func(_ context.Context, _ string, encoded []byte) (indexcmd.BatchResult, error) {
+		batches <- decodeBatch(t, encoded)
+		return indexcmd.BatchResult{Results: make([]indexcmd.CommandResult, 1), Index: 40}, nil
+	}
+	client := startFakeGroup(t, group)
+	_, err := client.RefreshState(t.Context())
+	require.NoError(t, err)
+	start := time.Now().Add(-MaxUndetectedDelay)
+	requester := &fakeRequester{checkConnected: func() error { return nil }, timing: newTiming(start)}
+	client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index, s.Format = 50, model.Format4 }))
+
+	for range 2 {
+		_, err = client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)
+		require.NoError(t, err)
+	}
+	first, second := <-batches, <-batches
+	require.Empty(t, first.DeadlineIndexes)
+	require.Equal(t, map[int]model.LogIndex{0: 40}, second.DelayedKnownIndexes)
+	require.Equal(t, map[int]model.LogIndex{0: 10}, second.DeadlineIndexes)
+}
+
 func TestConflictIsNeverFinalInFormat1(t *testing.T) {
 	group := &fakeGroup{}
 	group.onCommit = func(_ context.Context, _ string, encoded []byte) (indexcmd.BatchResult, error) {

@@ -30,6 +30,8 @@ type Proposal struct {
 	knownIndex model.LogIndex
 	isDelayed  bool
 	cutoff     time.Time
+	// deadlineIndex is the knownIndex of a delayed command before ownWrites has raised it.
+	deadlineIndex model.LogIndex
 	// conflictReading, unless nil, came with the last conflict, and lets the next attempt carry a claim.
 	conflictReading      *clockReading
 	delayedConflictCount int

@@ -139,6 +139,12 @@ func TestPutIsNotBackdatedIfNoOrderExplainsIt(t *testing.T) {
 		"delayed earlier put": func(p *overtakenPut) {
 			require.Nil(p, p.commitKnowing(p.knownIndex-1, p.buildPut(p.bucket, "video")).Error)
 		},
+		"delayed earlier put with a raised known index": func(p *overtakenPut) {
+			batch := p.buildBatch(p.buildPut(p.bucket, "video"))
+			batch.DelayedKnownIndexes = map[int]model.LogIndex{0: p.GetState().Index}
+			batch.DeadlineIndexes = map[int]model.LogIndex{0: p.knownIndex - 1}
+			require.Nil(p, p.applyBatch(batch).Results[0].Error)
+		},
 		"listing": func(p *overtakenPut) {
 			p.putVersion(always)
 			p.requireCommit(indexcmd.Command{ForbidBackdating: &p.upload})

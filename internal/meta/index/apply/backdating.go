@@ -90,7 +90,7 @@ func (t *Transaction) recordOvertaking(key keyState) {
 		row := t.ReadBackdatable(rowKey)
 		switch {
 		case row == nil || (keepsVersions && row.OvertakenIndex != 0):
-		case t.batch.knownIndex >= row.CreatedIndex && t.batch.knownIndex != indexcmd.ExemptKnownIndex:
+		case t.batch.deadlineIndex >= row.CreatedIndex && t.batch.knownIndex != indexcmd.ExemptKnownIndex:
 			row.OvertakenIndex = t.batch.index
 			t.setRow(rowKey, row.Encode())
 		case keepsVersions:

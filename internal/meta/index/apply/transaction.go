@@ -61,8 +61,8 @@ type Transaction struct {
 // batchScope describes the batch that is being applied, and the effects that its end stores.
 type batchScope struct {
 	index model.LogIndex
-	// knownIndex belongs to the command that is being applied.
-	knownIndex model.LogIndex
+	// knownIndex and deadlineIndex belong to the command that is being applied. See indexcmd.Batch.
+	knownIndex, deadlineIndex model.LogIndex
 	// clientTime is Batch.Time, and time the timestamp of the batch's records.
 	clientTime, time int64
 	// replacedIndexes has keyState.WrittenIndex for each key whose current version the batch has changed.
@@ -203,6 +203,10 @@ func (t *Transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch)
 		t.batch.knownIndex = batch.KnownIndex
 		if ownIndex, isDelayed := batch.DelayedKnownIndexes[i]; isDelayed && t.Format >= model.Format2 {
 			t.batch.knownIndex = ownIndex
+		}
+		t.batch.deadlineIndex = t.batch.knownIndex
+		if deadlineIndex, isRaised := batch.DeadlineIndexes[i]; isRaised {
+			t.batch.deadlineIndex = deadlineIndex
 		}
 		result, err := t.applyCommand(&batch.Commands[i])
 		if err != nil {
