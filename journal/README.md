@@ -236,6 +236,7 @@ These entries record series of runs and readings of the code.
 
 Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its cause, its fix with the cost, and its test.
 
+- [A second restore duplicated an upload whose re-encryption the first had not seen](bug-absent-reencryption-returns-twice.md)
 - [A gateway crashed at its start under an address-space limit](bug-address-space-limit.md)
 - [After `open --key`, the admitted key's conditional writes got 503](bug-admitted-key-conditional-write.md)
 - [No alert fired for an archive that stopped in its first 30 minutes](bug-alert-misses-young-archive.md)
@@ -261,16 +262,19 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Skew between gateways made an overwritten upload current after a restore](bug-clock-skew-reorders-uploads.md)
 - [A brief backward clock step stopped a sole member's lifecycle rules](bug-clock-step-delays-lifecycle.md)
 - [A PUT that got 412 replaced the object after a restore](bug-collected-failure-record.md)
+- [`collection off` failed while all data nodes were down](bug-collection-off-needs-data-nodes.md)
 - [A commit was acknowledged although no data node had stored its witness](bug-commit-acknowledged-without-witness.md)
 - [A completion after a restore was acknowledged without its bytes](bug-completion-with-collected-part.md)
 - [Two runs of finish-restore duplicated versions](bug-concurrent-salvage.md)
 - [Acknowledged conditional uploads were not copied back](bug-conditional-upload-not-copied-back.md)
 - [A hung console showed an old outage, with a new time](bug-console-shows-old-outage.md)
+- [A continued restore took the kind of the restore that continued it](bug-continued-restore-loses-its-kind.md)
 - [Fifteen contradictions in the manual](bug-contradictions-in-the-manual.md)
 - [finish-restore copied nothing back after salvage and collection on](bug-copy-back-skipped.md)
 - [A backup or snapshot stayed with a source whose disk had become very slow](bug-copy-stays-with-slow-member.md)
 - [One corrupt block made a member exit after every start](bug-corrupt-block-crash-loop.md)
 - [A member with a corrupt log exited before the others had elected a leader](bug-corrupt-member-exits-before-election.md)
+- [`check-erased` passed a node whose former flash directory held deleted bytes](bug-damaged-flash-list-is-forgotten.md)
 - [One flipped bit in a member's manifest made the data nodes delete acknowledged objects](bug-damaged-manifest.md)
 - [A rotated data key could be lost together with the index](bug-data-key-newer-than-backup.md)
 - [Date conditions missed some changes](bug-date-conditions-miss-changes.md)
@@ -279,7 +283,9 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [An overwrite got an earlier `Last-Modified`](bug-decreasing-last-modified.md)
 - [A delayed admin command could undo a later one](bug-delayed-admin-command.md)
 - [A delayed registration superseded a running node](bug-delayed-registration.md)
+- [A delayed write revived an object in a bucket that was deleted and created again](bug-delayed-write-in-recreated-bucket.md)
 - [finish-restore created a deleted bucket again](bug-deleted-bucket-returns.md)
+- [A new object passed the date conditions of a deleted one](bug-deleted-date-is-forgotten.md)
 - [A key that may not delete destroyed objects by overwriting them](bug-deny-deletes-key-overwrites.md)
 - [A member that was known to differ stopped the intact leader](bug-differing-member-disputes-checksum.md)
 - [Members kept answering when no majority agreed on a checksum](bug-disputed-checksum.md)
@@ -293,6 +299,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A fast clock let `check-erased` select a generation before the deletion](bug-erasure-fast-clock.md)
 - [`check-erased` certified a deleted version that was still readable](bug-erasure-hidden-version.md)
 - [`check-erased` missed deleted tags on the data disks](bug-erasure-misses-sealed-tags.md)
+- [`check-erased` missed tags that no change of tags in format 4 had removed](bug-erasure-misses-untracked-tags.md)
 - [A running node with a failed disk could be retired and forgotten too early](bug-failed-disk-removed-early.md)
 - [A restore made a failed upload current](bug-failed-upload-copied-back.md)
 - [The record of a failed write revived a deleted blob](bug-failed-write-revived-blob.md)
@@ -302,10 +309,12 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A backup from before the first upload lacked the first data key](bug-first-data-key-newer-than-backup.md)
 - [The test of returned space depended on the scheduler](bug-flaky-space-test.md)
 - [A forged request could use another key's queue](bug-forged-request-in-another-queue.md)
+- [A form's field with outer whitespace never compared equal to its mirrored copy](bug-form-field-outer-whitespace.md)
 - [The duplicate of a hedged write revived a deleted object of release 0.1.0](bug-format-1-duplicate-revives-object.md)
 - [A second restore made every later salvage of a fragment fail](bug-fragments-after-second-restore.md)
 - [fsck reported faults when it could not connect](bug-fsck-exit-status.md)
 - [`fsck` reported orphans directly after `finish-restore`](bug-fsck-orphans-after-restore.md)
+- [An archive on a full disk never removed its expired files](bug-full-archive-disk-never-expires.md)
 - [A full disk blocked a rebalancing](bug-full-disk-blocked-rebalancing.md)
 - [Full data disks without a `progress` file refuse deletes](bug-full-disk-without-progress-file.md)
 - [A metadata node stopped when other files took its disk's reserve](bug-full-metadata-disk-stops-node.md)
@@ -334,6 +343,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [After a fork, a late disk revived deleted versions](bug-late-disk-after-fork.md)
 - [A request that had waited for the gateway looked new](bug-late-request-dates.md)
 - [Restoring an older and then a newer backup destroyed a multipart object](bug-later-backup-drops-salvaged-copies.md)
+- [A leader's wrong clock misreported the backup's age](bug-leader-clock-misreports-backup-age.md)
 - [A learner blocked the replacement of a corrupt index, and stopped uploads](bug-learner-blocks-the-group.md)
 - [A client's edit widened a lifecycle rule to the whole bucket](bug-lifecycle-filter-without-and.md)
 - [Limits of the signature protocols](bug-limits-of-signatures.md)
@@ -346,6 +356,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A slow fetch of the placement map was repeated without end](bug-map-fetch-repeated-without-end.md)
 - [Delete markers displaced the versions that a lifecycle rule retains](bug-markers-count-as-retained-versions.md)
 - [`member add` called a data node "too old"](bug-member-add-of-data-node.md)
+- [`check-migration` took a policy with a condition for a public one](bug-migration-conditional-policy.md)
 - [The documented migration dropped user metadata](bug-migration-dropped-metadata.md)
 - [`check-migration` overlooked a dropped `md5chksum`](bug-migration-ignores-dropped-checksum.md)
 - [The check of a migration rejected metadata outside ASCII](bug-migration-metadata-encoding.md)
@@ -354,7 +365,10 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The return from a migration overwrote the old store's objects](bug-migration-return-rewrites-originals.md)
 - [The documented migration omitted keys](bug-migration-skipped-keys.md)
 - [A migration misses a key that MinIO does not list](bug-migration-unlisted-minio-key.md)
+- [`mirror accept` deleted last copies that `held.jsonl` had not listed](bug-mirror-accepts-unlisted-changes.md)
 - [A brief change of IgnorePublicAcls left copies public](bug-mirror-brief-acl-setting.md)
+- [A corrected clock skipped `--delete-delay`](bug-mirror-clock-step-skips-delay.md)
+- [After a correction of the mirror's fast clock, the lag read 0 s and `check-erased` passed](bug-mirror-corrected-clock-hides-lag.md)
 - [The status overcounted delayed deletes](bug-mirror-delayed-count.md)
 - [A delete skipped `--delete-delay`](bug-mirror-delete-delay.md)
 - [A restart without a bucket hid its unsent deletes](bug-mirror-dropped-bucket.md)
@@ -362,6 +376,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The mirror skipped an overwrite with an equal MD5 digest](bug-mirror-equal-md5.md)
 - [The mirror reported an erasure while a repeated delete still waited](bug-mirror-erasure-after-repeated-delete.md)
 - [An expiry at the destination started a full comparison](bug-mirror-expiry-starts-scan.md)
+- [One failed part made the mirror send a whole multipart object again](bug-mirror-failed-part.md)
 - [`mirror accept` deleted an object that was listed only as `replace`](bug-mirror-held-delete.md)
 - [A private photo stayed public at the destination](bug-mirror-hidden-acl.md)
 - [A hold of the mirror dropped a change to a private ACL](bug-mirror-hold-drops-acl-change.md)
@@ -373,25 +388,32 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The mirror's lag exceeds 5 s at a slow destination (open)](bug-mirror-lag-at-a-slow-destination.md)
 - [The lag ignored the objects that a scan had not copied](bug-mirror-lag-during-scan.md)
 - [The status hid a write that could still arrive at the destination](bug-mirror-late-write.md)
+- [Without its source bucket, the mirror ignored a restore of the destination](bug-mirror-lineage-of-deleted-bucket.md)
 - [The mirror could not send long tags](bug-mirror-long-tags.md)
 - [MinIO refused the mirror's signature of a header with Unicode whitespace](bug-mirror-minio-inner-whitespace.md)
 - [A mirror was healthy without its destination bucket](bug-mirror-missing-bucket.md)
 - [Restarts multiplied the rechecks of a mirror](bug-mirror-multiplied-rechecks.md)
+- [One restore of the destination began a hold for each bucket](bug-mirror-one-restore-two-holds.md)
 - [A proxy's 404 made the mirror drop deletes](bug-mirror-proxy-404.md)
+- [One refused destination bucket stopped the mirror of all buckets](bug-mirror-refused-bucket.md)
 - [The mirror ignored a restore of its destination](bug-mirror-restored-destination.md)
 - [A change of tags hid an emptied destination](bug-mirror-retagged-sample.md)
 - [A second hold omitted the keys that were still held](bug-mirror-second-hold.md)
 - [Two mirrors shared a name](bug-mirror-shared-name.md)
 - [The mirror skipped a repeated upload, and the copy expired](bug-mirror-skipped-renewal.md)
+- [With a slow clock, the hold for a restored destination revived deleted objects](bug-mirror-slow-clock-revives-deletes.md)
+- [On a slow link, the mirror's uploads all timed out together](bug-mirror-slow-link.md)
 - [One recheck or failed key turned off the check for an emptied destination](bug-mirror-suspended-target-check.md)
 - [The mirror could not sign metadata with Unicode spaces](bug-mirror-unicode-spaces.md)
 - [A failed key was missing from the held changes](bug-mirror-unlisted-failed-key.md)
+- [After a gap in the log, a deleted key stayed at MinIO](bug-mirror-unlisted-minio-key.md)
 - [Waiting uploads of the mirror overwrote a restored destination](bug-mirror-waiting-upload-precedes-hold.md)
 - [A member without Pebble's format marker failed at every start](bug-missing-format-marker-blocks-start.md)
 - [The monitoring port kept incomplete requests for ever](bug-monitoring-port-without-timeout.md)
 - [CreateMultipartUpload ignored its condition](bug-multipart-creation-condition.md)
 - [A multipart upload of a key with a control character failed](bug-multipart-response-invalid-xml.md)
 - [Writes that had waited for an election got a needless 503](bug-needless-refusals-across-elections.md)
+- [A new leader allowed uploads for a moment although a metadata disk was full](bug-new-leader-ignores-full-disk.md)
 - [nginx announced keep-alive after an early refusal](bug-nginx-false-keep-alive.md)
 - [An upload that its client had abandoned undid later writes behind nginx](bug-nginx-hides-close.md)
 - [nginx logged usable presigned URLs](bug-nginx-logs-signatures.md)
@@ -412,6 +434,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Pipelined writes of one key got 503](bug-pipelined-writes-refused.md)
 - [The preview of a restore ignored the end of a stale backup's log](bug-preview-ignores-log-tail.md)
 - [A read-only disk never registered](bug-read-only-disk-never-registered.md)
+- [A bucket that an earlier restore had recreated got a deleted key back](bug-recreated-bucket-revives-deleted-key.md)
 - [`data-key reencrypt` left an object under the former key](bug-reencrypt-skips-replaced-version.md)
 - [After a re-encryption, a second restore made an overwritten version current](bug-reencrypted-copy-returns-twice.md)
 - [A re-encrypted upload returned as two versions](bug-reencrypted-upload-twice.md)
@@ -439,8 +462,11 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`member resolve` erased the other members before it had checked the chosen one](bug-resolve-erases-before-verifying.md)
 - [`member resolve` named the time of the restart as the index's state](bug-resolve-prints-restart-time.md)
 - [After a power loss, two dead data nodes stopped the cluster](bug-restart-waits-for-two-dead-disks.md)
+- [A restore cannot return bytes that have been collected (open)](bug-restore-cannot-return-collected-bytes.md)
 - [A restore gave a version the bytes of another upload with the same MD5 digest](bug-restore-confuses-equal-md5.md)
 - [After the restore of a first backup, check-erased did not ask for the backups](bug-restore-forgets-its-backup.md)
+- [`finish-restore` was slow for a key with thousands of uploads](bug-restore-is-slow-for-a-hot-key.md)
+- [`restore --until` listed an object as without bytes that `finish-restore` repaired](bug-restore-lists-repairable-object.md)
 - [A restore loses a copy of an object onto itself](bug-restore-loses-copy-onto-itself.md)
 - [A restore lost the empty objects that followed the backup](bug-restore-loses-empty-objects.md)
 - [A restore changes which of two concurrent uploads is current](bug-restore-swaps-concurrent-uploads.md)
@@ -454,10 +480,12 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`restore --until` dropped an object that was later copied onto itself](bug-rollback-drops-self-copy.md)
 - [The status was `SAFE` while a metadata node was down](bug-safe-with-learner-down.md)
 - [A salvaged upload gets another version ID (open)](bug-salvage-changes-version-ids.md)
+- [The limit on buckets kept a restore from ending](bug-salvage-exceeds-bucket-limit.md)
 - [A restore dropped user metadata whose names begin with salvage-](bug-salvage-metadata-dropped.md)
 - [A re-encrypted multipart upload lost its checksum in a restore](bug-salvaged-reencryption-loses-checksum.md)
 - [The scrub of a small store never ended](bug-scrub-never-ended.md)
 - [A test failed with "use of closed network connection" after status 200](bug-sdk-closes-connection.md)
+- [An acknowledged copy was placed behind a write that had been abandoned before it](bug-second-abandoned-write-discards-a-copy.md)
 - [After two re-encryptions and two restores, an overwritten upload became current](bug-second-reencryption-reorders-uploads.md)
 - [A restore to a later time dropped versions that the first restore had copied](bug-second-restore-drops-versions.md)
 - [A second restore duplicated re-encrypted uploads](bug-second-restore-duplicates-reencryption.md)
@@ -474,6 +502,8 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A snapshot from a follower that was ahead of the leader stopped the group](bug-snapshot-ahead-of-leader.md)
 - [The source of a snapshot can stop uploads (open)](bug-snapshot-source-fills-disk.md)
 - [The receiver of a snapshot never left a source with a hung disk](bug-snapshot-stays-with-hung-source.md)
+- [A write during a sole member's slow period expired at the next forward step](bug-sole-clock-steps-expire-new-object.md)
+- [A sparse ballast file held no space](bug-sparse-ballast.md)
 - [`partNumber` and GetObjectAttributes disagreed](bug-sparse-part-numbers.md)
 - [A spool on a tmpfs got the gateway killed](bug-spool-in-memory.md)
 - [A surviving member's copy lacked acknowledged writes](bug-stale-backup-lacks-log-tail.md)
@@ -481,6 +511,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A stale disk revived objects of release 0.1.0 that were deleted before the backup](bug-stale-disk-revives-format-1-objects.md)
 - [One stale `--meta` entry selected another cluster](bug-stale-meta-entry.md)
 - [A stalled spool disk blocks its transfers (open)](bug-stalled-spool.md)
+- [`status` said "start them again" of members that ran with a corrupt index](bug-status-calls-corrupt-members-stopped.md)
 - [During a restore, status called unsearched disks safe to switch off](bug-status-gives-up-unsearched-disks.md)
 - [A stopping gateway dropped a write without an answer](bug-stopping-gateway-drops-write.md)
 - [A TLS alert made an abandoned request look new](bug-tls-alert-hides-delay.md)
@@ -489,13 +520,16 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The request log cut the source of a copy](bug-truncated-copy-source-in-log.md)
 - [A member with a truncated or missing table exited at every start](bug-truncated-table-never-replaced.md)
 - [A data node's metrics omitted the requests that its transport refused](bug-uncounted-transport-refusals.md)
+- [A full undo after `--deletes-only` kept an overwrite with the same MD5](bug-undo-after-deletes-only.md)
 - [An `undo` after a restore took back uploads from before its time](bug-undo-after-restore-hides-uploads.md)
 - [`undo` missed a removed version below a backdated write](bug-undo-below-backdated-version.md)
 - [An undo published an object that its owner had just made private](bug-undo-concurrent-acl-change.md)
+- [An undo overrode a client that had just removed the newest version](bug-undo-concurrent-version-removal.md)
 - [`undo` kept an overwrite with the same MD5 digest](bug-undo-ignores-equal-md5.md)
 - [`undo` did not restore a key whose tags had changed often](bug-undo-keeps-damage-after-retagging.md)
 - [`undo` kept later changes of tags and ACLs](bug-undo-keeps-tags.md)
 - [`undo` silently made an object private, and each rerun added a version](bug-undo-public-acl.md)
+- [An undo published an object that was private at its time](bug-undo-publishes-unknown-acl.md)
 - [`undo` silently chose the version before a removed one](bug-undo-removed-version.md)
 - [`undo` took a delete that was repeated after a restore for a new one](bug-undo-repeated-delete.md)
 - [A repeated `undo` added its versions again after a re-encryption](bug-undo-rerun-after-reencryption.md)
@@ -518,3 +552,4 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`check-erased` printed a `--versions-gone` time too early](bug-versions-gone-printed-too-early.md)
 - [Writes failed while the leader was cut off from the data nodes](bug-witness-behind-partial-partition.md)
 - [Writes were acknowledged into an unlinked segment](bug-writes-to-unlinked-segment.md)
+- [A sole member's wrong clock at `init` made lifecycle rules early or late](bug-wrong-clock-at-init.md)
