@@ -26,6 +26,10 @@ const (
 	confirmationPath    = "/-/confirm"
 	// confirmationTimeout is also how long an abandoned upload keeps its memory.
 	confirmationTimeout = 10 * time.Second
+	// stopConfirmations makes maxStopAttempts, stopRetryDelay apart. Each holds uploads for up to stopAttemptTimeout.
+	maxStopAttempts    = 5
+	stopAttemptTimeout = 200 * time.Millisecond
+	stopRetryDelay     = time.Second
 
 	redirectPrefix = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Length: 0\r\n" +
 		"X-Accel-Redirect: @confirm_upload\r\n" + tokenHeader + ": "
@@ -60,20 +64,55 @@ func (b confirmedBody) Read(data []byte) (int, error) {
 }
 
 func (s *server) requireConfirmation(writer http.ResponseWriter, request *http.Request, socket *clientSocket) {
-	if request.Body != http.NoBody && request.Header[confirmUploadHeader] != nil {
+	if request.Header[confirmUploadHeader] == nil {
+		return
+	}
+	if request.Close {
+		socket.corkOutput()
+	}
+	if request.Body != http.NoBody {
 		await := sync.OnceValue(func() error { return s.awaitConfirmation(writer, socket) })
 		request.Body = confirmedBody{request.Body, await}
 	}
 }
 
+// beginConfirmation counts a pending upload, unless the listeners may be closed before its confirmation.
+func (s *server) beginConfirmation() bool {
+	s.confirmationMutex.Lock()
+	defer s.confirmationMutex.Unlock()
+	if !s.areConfirmationsStopped {
+		s.sockets.pendingUploadCount.Add(1)
+	}
+	return !s.areConfirmationsStopped
+}
+
+// stopConfirmations precedes the closing of the listeners. A missing confirmation postpones it: nginx may be
+// paused, and the uploads that it sends when it resumes are those that most need a confirmation.
+func (s *server) stopConfirmations() {
+	for attempt := 1; !s.tryStopConfirmations(attempt == maxStopAttempts); attempt++ {
+		time.Sleep(stopRetryDelay)
+	}
+}
+
+func (s *server) tryStopConfirmations(isLastAttempt bool) bool {
+	s.confirmationMutex.Lock()
+	defer s.confirmationMutex.Unlock()
+	deadline := time.Now().Add(stopAttemptTimeout)
+	for s.sockets.pendingUploadCount.Load() > 0 && time.Now().Before(deadline) {
+		time.Sleep(time.Millisecond)
+	}
+	s.areConfirmationsStopped = isLastAttempt || s.sockets.pendingUploadCount.Load() == 0
+	return s.areConfirmationsStopped
+}
+
 func (s *server) awaitConfirmation(writer http.ResponseWriter, socket *clientSocket) error {
-	// The listeners close after the drain delay, so a second connection may be refused.
-	if s.isDraining.Load() {
+	socket.admission.Slot.BeginWait()
+	defer socket.admission.Slot.EndWait()
+	if !s.beginConfirmation() {
 		socket.requester.isUnconfirmed.Store(true)
 		return nil
 	}
-	socket.admission.Slot.BeginWait()
-	defer socket.admission.Slot.EndWait()
+	defer s.sockets.pendingUploadCount.Add(-1)
 	socket.readWait.beginWait(s.clock.getUptime())
 	defer func() { socket.readWait.endWait(s.clock.getUptime(), 0) }()
 
@@ -101,8 +140,10 @@ func isConfirmation(request *http.Request) bool {
 
 // serveConfirmation keeps socket open until the upload has sent its response there.
 func (s *server) serveConfirmation(writer http.ResponseWriter, request *http.Request, socket *clientSocket) {
+	socket.corkOutput()
 	value, isPending := s.pendingUploads.LoadAndDelete(request.Header.Get(tokenHeader))
 	if !isPending {
+		writer.Header().Set("Connection", "close")
 		writeUnavailable(writer, unknownTokenResponse)
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -11,9 +12,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"photostore/test/knownbug"
 )
 
-const unconfirmedUploadHeader = "PUT / HTTP/1.1\r\nHost: gateway\r\nContent-Length: 2\r\n" +
+const unconfirmedUploadHeader = "PUT / HTTP/1.1\r\nHost: gateway\r\nContent-Length: 2\r\nConnection: close\r\n" +
 	confirmUploadHeader + ": 1\r\n\r\n"
 
 // sendUnconfirmedUpload closes its connection as nginx does, and returns the text of the confirmation.
@@ -66,7 +70,7 @@ func TestBodyDoesNotEndWithoutItsConfirmation(t *testing.T) {
 
 func TestDrainingGatewayCountsAnUnconfirmedBodyAsDelay(t *testing.T) {
 	gateway, delayStarts := startTimingServer(t, Config{})
-	gateway.isDraining.Store(true)
+	gateway.stopConfirmations()
 	client := gateway.sendText(t, strings.Replace(unconfirmedUploadHeader, "\r\n", "\r\nExpect: 100-continue\r\n", 1))
 	status, _ := readResponse(t, client)
 	require.Equal(t, http.StatusContinue, status)
@@ -77,4 +81,72 @@ func TestDrainingGatewayCountsAnUnconfirmedBodyAsDelay(t *testing.T) {
 	require.Less(t, (<-delayStarts).Sub(stalledAt), maxKernelTick)
 	status, _ = readResponse(t, client)
 	require.Equal(t, http.StatusOK, status)
+}
+
+func TestConfirmationPassesAFullSocketTable(t *testing.T) {
+	gateway := startServer(t, Config{}, serveTransfer)
+	confirmation := gateway.sendUnconfirmedUpload(t)
+	// Without scans, no eviction makes room.
+	gateway.sockets.scanMutex.Lock()
+	defer gateway.sockets.scanMutex.Unlock()
+	defer gateway.fillSocketTable(t)()
+	status, body := readResponse(t, gateway.sendText(t, unconfirmedUploadHeader+"ab"))
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	require.Equal(t, slowDownResponse, body)
+	status, _ = readResponse(t, gateway.sendText(t, confirmation))
+	require.Equal(t, http.StatusOK, status)
+}
+
+func TestResponsesToNginxWritesWaitForTheFIN(t *testing.T) {
+	corkedCounts := make(chan int, 1)
+	gateway := startServer(t, Config{}, func(writer http.ResponseWriter, request *http.Request) {
+		serveTransfer(writer, request)
+		table, corkedCount := request.Context().Value(socketKey{}).(*clientSocket).table, 0
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		for socket := range table.sockets {
+			value, err := unix.GetsockoptInt(socket.descriptor, unix.IPPROTO_TCP, unix.TCP_CORK)
+			assert.NoError(t, err)
+			corkedCount += value
+		}
+		corkedCounts <- corkedCount
+	})
+	status, _ := readResponse(t, gateway.sendText(t, gateway.sendUnconfirmedUpload(t)))
+	require.Equal(t, http.StatusOK, status)
+	require.Equal(t, 2, <-corkedCounts)
+}
+
+func TestPendingConfirmationKeepsTheListenersOpen(t *testing.T) {
+	gateway := startServer(t, Config{}, serveTransfer)
+	first := gateway.sendUnconfirmedUpload(t)
+	go gateway.drain()
+	time.Sleep(2 * stopAttemptTimeout)
+	for _, confirmation := range []string{gateway.sendUnconfirmedUpload(t), first} {
+		status, _ := readResponse(t, gateway.sendText(t, confirmation))
+		require.Equal(t, http.StatusOK, status)
+	}
+}
+
+// If nginx held the header of such an upload after its client had left, the upload can undo a later write.
+func TestKnownBugUploadThatOutlastsTheListenersIsConfirmed(t *testing.T) {
+	entered, readErrors := make(chan struct{}), make(chan error, 1)
+	gateway := startServer(t, Config{}, func(_ http.ResponseWriter, request *http.Request) {
+		close(entered)
+		_, err := io.Copy(io.Discard, request.Body)
+		readErrors <- err
+	})
+	client := gateway.sendText(t, unconfirmedUploadHeader)
+	<-entered
+	go gateway.drain()
+	require.Eventually(t, func() bool {
+		probe, err := net.Dial("tcp", gateway.address)
+		return err != nil || probe.Close() != nil
+	}, waitTimeout, pollInterval)
+	_, err := io.WriteString(client, "ab")
+	require.NoError(t, err)
+	var violation error
+	if <-readErrors == nil {
+		violation = errors.New("the body ended without a confirmation")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -34,10 +34,13 @@ type socketKey struct{}
 
 // newConnectionContext returns the context of all requests on a connection.
 func (s *server) newConnectionContext(accepted net.Conn) context.Context {
-	if encrypted, isEncrypted := accepted.(*tls.Conn); isEncrypted {
+	encrypted, isEncrypted := accepted.(*tls.Conn)
+	if isEncrypted {
+		_ = encrypted.Handshake() // The first read returns the same error.
 		accepted = encrypted.NetConn()
 	}
 	socket := accepted.(*clientSocket)
+	socket.receive.isAfterHandshake = isEncrypted
 	socket.admission.ComputeName = func() string { return s.handler.IdentifyRequest(socket.request) }
 	ctx := admission.WithRequest(spool.WithOutput(socket.ctx, socket), &socket.admission)
 	return context.WithValue(ctx, socketKey{}, socket)
@@ -67,7 +70,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		}
 		s.metrics.recordExchange(request.Method, httpserver.Summarize(writer), now-startedAt)
 	}()
-	if s.isDraining.Load() || s.sockets.isFullOfTransfers.Load() {
+	if s.isDraining.Load() || s.sockets.isFullOfTransfers.Load() || socket.isOverLimit {
 		writer.Header().Set("Connection", "close")
 	}
 
@@ -81,7 +84,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		}
 	}
 	gate.RecordArrival(s.clock.origin.Add(startedAt))
-	if s.admitRequest(socket, request, gate) != nil || s.isAbandoned(socket, startedAt) {
+	if socket.isOverLimit || s.admitRequest(socket, request, gate) != nil || s.isAbandoned(socket, startedAt) {
 		writeUnavailable(writer, slowDownResponse)
 		return
 	}

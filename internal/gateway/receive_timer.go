@@ -14,6 +14,9 @@ const (
 	minProbeDelay = 150 * time.Millisecond
 	// maxKernelTick is the resolution of the ages in TCP_INFO.
 	maxKernelTick = 10 * time.Millisecond
+	// minIdleTime without a byte after a TLS handshake shows that no request was waiting for that handshake.
+	// It allows for two retransmissions.
+	minIdleTime = time.Second
 )
 
 // receiveTimer keeps a lower bound on the time at which a connection's current request would have arrived
@@ -37,6 +40,8 @@ type receiveTimer struct {
 	segmentCount             uint32
 	// mayHaveBacklog means that the receive window may have been full since the last sample without unread bytes.
 	mayHaveBacklog bool
+	// isAfterHandshake means that the next bytes are the first after the TLS handshake.
+	isAfterHandshake bool
 }
 
 // beginConnection takes a TCP_INFO that was read after now, and before the gateway has sent a byte.
@@ -61,9 +66,10 @@ func (t *receiveTimer) recordSample(waitStart, now uptime, info *unix.TCPInfo) (
 	}
 	waitEnd, lastArrival := uptime(t.emptyAt.Load()), now-time.Duration(info.Last_data_recv)*time.Millisecond
 	mayBeBlocked := t.receivedBytes-t.readBytes > max(maxUnblockedBytes, uint64(info.Rcv_ssthresh/2))
-	if t.isBetweenRequests {
-		waitStart, t.isBetweenRequests = t.getSendingAt(), false
+	if t.isBetweenRequests || (t.isAfterHandshake && waitEnd-waitStart >= minIdleTime) {
+		waitStart = t.getSendingAt()
 	}
+	t.isBetweenRequests, t.isAfterHandshake = false, false
 	switch {
 	case !isOneSegment && lastArrival-waitEnd >= minProbeDelay:
 		// The last segment may be a window probe, a TLS alert or the next request, long after the first.

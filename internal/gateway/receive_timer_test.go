@@ -88,3 +88,17 @@ func TestKnownBugPipelinedRequestIsOverdueAfterAFullWindow(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestDelayedHandshakeDoesNotDateARequestAfterIdleTime(t *testing.T) {
+	// The connection starts at 0 s, and its handshake ends at 3 s.
+	dateRequest := func(lastEmptyAt uptime) uptime {
+		timer := receiveTimer{isAfterHandshake: true}
+		info := unix.TCPInfo{State: unix.BPF_TCP_ESTABLISHED}
+		require.False(t, timer.recordSample(3*time.Second, lastEmptyAt, &info))
+		info.Bytes_received, info.Data_segs_in = 500, 1
+		require.True(t, timer.recordSample(3*time.Second, lastEmptyAt, &info))
+		return timer.getSendingAt()
+	}
+	require.Equal(t, 7*time.Second, dateRequest(7*time.Second))
+	require.Equal(t, 600*time.Millisecond, dateRequest(3600*time.Millisecond))
+}

@@ -66,6 +66,9 @@ type server struct {
 	// pendingUploads maps a token to its *pendingUpload.
 	pendingUploads      sync.Map
 	confirmationTimeout time.Duration
+	// confirmationMutex guards areConfirmationsStopped.
+	confirmationMutex       sync.Mutex
+	areConfirmationsStopped bool
 
 	listeners []net.Listener
 	// certificates is nil without HTTPS.
@@ -182,6 +185,7 @@ func (s *server) serveUntilDrained(ctx context.Context) {
 func (s *server) drainConnections(httpServer *httpserver.Server) {
 	s.isDraining.Store(true)
 	time.Sleep(s.config.DrainDelay)
+	s.stopConfirmations()
 	s.closeListeners()
 	for deadline := time.Now().Add(idleDrainDelay); s.sockets.countSockets() > 0 && time.Now().Before(deadline); {
 		time.Sleep(scanInterval)

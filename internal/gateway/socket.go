@@ -31,6 +31,8 @@ type clientSocket struct {
 	table      *socketTable
 	descriptor int
 	receive    receiveTimer
+	// isOverLimit means that the connection was accepted only because it may carry a confirmation.
+	isOverLimit bool
 	// connectionID is zero until the first mutation.
 	connectionID uint64
 	// ctx is the parent of the requests' context. It has no parent itself, so that connections share no lock.
@@ -64,7 +66,7 @@ type clientSocket struct {
 
 func (s *clientSocket) beginRequest(request *http.Request) {
 	s.request, s.admission.Name, s.skipsBody = request, "", false
-	s.receive.isBetweenRequests = false
+	s.receive.isBetweenRequests, s.receive.isAfterHandshake = false, false
 	s.readWait.resetWait()
 	s.writeWait.resetWait()
 	s.isInRequest.Store(true)
@@ -197,6 +199,15 @@ func (s *clientSocket) limitUnsentBytes(size int) {
 	// Without the limit the kernel only buffers more.
 	_ = useDescriptor(s, func(descriptor int) error {
 		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, size)
+	})
+}
+
+// corkOutput makes the end of the connection's last response leave in one segment with the FIN. The proxy then
+// cannot close first, which would keep one of its ports in TIME_WAIT for a minute.
+func (s *clientSocket) corkOutput() {
+	// The next write reports a closed socket.
+	_ = useDescriptor(s, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_CORK, 1)
 	})
 }
 

@@ -29,6 +29,9 @@ const (
 	maxUnspooledCount = 32
 	// evictionDivisor limits one scan to a share of the evictable clients, the longest wait first.
 	evictionDivisor = 16
+	// maxOverLimitCount connections may exceed the limit while uploads wait for confirmations. Those uploads free
+	// their connections only after the gateway has accepted every connection that precedes their confirmations.
+	maxOverLimitCount = 256
 )
 
 // socketTable tracks the open connections of all listeners. Idle and stalled clients may stay while
@@ -43,6 +46,8 @@ type socketTable struct {
 
 	// isFullOfTransfers is the latest scan's comparison with maxTransferUtilization.
 	isFullOfTransfers atomic.Bool
+	// pendingUploadCount is the number of uploads that wait for a confirmation.
+	pendingUploadCount atomic.Int64
 	// scanMutex guards poller and each socket's stallDetector. It is taken before mutex.
 	scanMutex sync.Mutex
 	poller    emptinessPoller
@@ -51,6 +56,8 @@ type socketTable struct {
 	// sockets has the memory of each connection, and usedBytes their sum.
 	sockets   map[*clientSocket]socketMemory
 	usedBytes int
+	// overLimitCount is the number of sockets with isOverLimit.
+	overLimitCount int
 }
 
 // socketMemory is what a connection takes besides connectionBytes.
@@ -74,8 +81,11 @@ func (t *socketTable) addSocket(accepted *net.TCPConn) *clientSocket {
 	added.readWait.beginWait(t.clock.getUptime())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.getUtilization(t.usedBytes+connectionBytes) > 1 {
-		return nil
+	if added.isOverLimit = t.getUtilization(t.usedBytes+connectionBytes) > 1; added.isOverLimit {
+		if t.pendingUploadCount.Load() == 0 || t.overLimitCount == maxOverLimitCount {
+			return nil
+		}
+		t.overLimitCount++
 	}
 	t.sockets[added] = socketMemory{}
 	t.usedBytes += connectionBytes
@@ -110,6 +120,9 @@ func (t *socketTable) removeSocket(removed *clientSocket) {
 	defer t.mutex.Unlock()
 	if memory, isOpen := t.sockets[removed]; isOpen {
 		t.usedBytes -= memory.getTotalBytes()
+		if removed.isOverLimit {
+			t.overLimitCount--
+		}
 		delete(t.sockets, removed)
 		close(removed.closed)
 	}

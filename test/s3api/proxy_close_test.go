@@ -23,7 +23,6 @@ import (
 
 	"photostore/internal/cluster/metaclient"
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 func TestNginxSendsEachWriteOnANewConnection(t *testing.T) {
@@ -188,14 +187,14 @@ func TestNginxDropsASmallHTTPSUploadAbandonedDuringItsPause(t *testing.T) {
 	c.send("HEAD", "key", "").expectStatus(404)
 }
 
-func TestKnownBugDrainingGatewayDropsAnUploadThatNginxHeld(t *testing.T) {
+func TestDrainingGatewayDropsAnUploadThatNginxHeld(t *testing.T) {
 	setup, listener := startNginxForListener(t)
 	c := startEnvironment(t, 0, "--drain-delay", "10m").newClient(t, "http")
 	require.NoError(t, unix.Kill(c.cluster.GetNode("gateway-1").PID, unix.SIGTERM))
 	defer c.cluster.Kill("gateway-1")
 	harness.WaitUntil(t, func() error { return checkStatus(c.sendToURL("GET", c.endpoint+"/-/ready", ""), 503) })
 	abandonSmallHTTPSUpload(t, setup, listener, c)
-	knownbug.ExpectFailure(t, checkStatus(c.send("HEAD", "key", ""), 404))
+	require.NoError(t, checkStatus(c.send("HEAD", "key", ""), 404))
 }
 
 func TestNginxCommitsASlowUploadAfterAConcurrentWrite(t *testing.T) {

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -73,9 +74,9 @@ func (c *connection) serveRequests() {
 			c.server.Logger.Error("request handler panicked", "panic", value, "stack", string(debug.Stack()))
 		}
 	}()
+	c.setReadTimeout(c.server.HeaderTimeout) // NewContext may perform the TLS handshake.
 	ctx, remoteAddress := c.server.NewContext(c.socket), c.socket.RemoteAddr().String()
 	var tlsState *tls.ConnectionState
-	c.setReadTimeout(c.server.HeaderTimeout)
 	for {
 		if c.awaitRequest() != nil {
 			return
@@ -164,7 +165,7 @@ func (c *connection) lingerBeforeClose() {
 	if c.output != c.socket {
 		return
 	}
-	if socket, canHalfClose := c.socket.(interface{ CloseWrite() error }); !canHalfClose || socket.CloseWrite() != nil {
+	if closeOutput(c.socket) != nil {
 		return
 	}
 	if c.response.skipsBody {
@@ -173,6 +174,19 @@ func (c *connection) lingerBeforeClose() {
 	}
 	c.setReadTimeout(lingerTimeout)
 	_, _ = io.Copy(io.Discard, c.reader)
+}
+
+// closeOutput sends a FIN, after the closing alert if socket uses TLS.
+func closeOutput(socket net.Conn) error {
+	if encrypted, isEncrypted := socket.(*tls.Conn); isEncrypted {
+		if err := encrypted.CloseWrite(); err != nil {
+			return err
+		}
+	}
+	if transport, canHalfClose := getTransport(socket).(interface{ CloseWrite() error }); canHalfClose {
+		return transport.CloseWrite()
+	}
+	return errors.ErrUnsupported
 }
 
 // abort closes the socket of a request in progress. It bypasses TLS, whose closing message would be

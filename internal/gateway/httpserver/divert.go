@@ -16,7 +16,7 @@ func SendFinalBytes(writer http.ResponseWriter, text string) error {
 		return err
 	}
 	// The peer may have read text and closed already.
-	_ = r.connection.socket.(interface{ CloseWrite() error }).CloseWrite()
+	_ = closeOutput(r.connection.socket)
 	return nil
 }
 
