@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// mirrorTimeout is the age of a report at which its mirror is down.
+	// mirrorTimeout is the age of a report at which its mirror is down. The age is negative after
+	// the members' time has decreased.
 	mirrorTimeout = 15 * time.Second
 	// maxMirrorLag equals the threshold of the alert PhotostoreMirrorBehind.
 	maxMirrorLag = time.Minute
@@ -25,7 +26,7 @@ func DescribeMirrors(now time.Time, reports []model.MirrorReport) []statusapi.Mi
 	for _, report := range reports {
 		mirror := statusapi.MirrorStatus{
 			Name: report.Name, Destination: report.Destination, Directory: report.Directory,
-			IsUp:         now.Sub(time.UnixMilli(report.ReportedAt)) < mirrorTimeout,
+			IsUp:         now.Sub(time.UnixMilli(report.ReportedAt)).Abs() < mirrorTimeout,
 			LagSeconds:   float64(max(0, now.UnixMilli()-report.CurrentAt)) / 1000,
 			PendingCount: report.PendingCount, FailedCount: report.FailedCount, DelayedCount: report.DelayedCount,
 			HeldCount: report.HeldCount, HoldReason: report.HoldReason, LastError: report.LastError,

@@ -12,6 +12,9 @@ import (
 	"photostore/internal/cluster/wire"
 )
 
+// maxClockSampleAge is the age of a member's last reading at which it has missed two polls.
+const maxClockSampleAge = 2 * (clockPollInterval + clockPollTimeout)
+
 // clockHistory has the last reading of each member's clock, by address, so that a member that is down still
 // decides between two that disagree. Its zero value is ready, and it is safe for concurrent use.
 type clockHistory struct{ samples sync.Map }
@@ -41,15 +44,18 @@ func (h *clockHistory) estimateReadings(instant time.Time, addresses ...string) 
 	return readings
 }
 
-// estimateOffset returns the median of the known clocks among addresses, minus now. The local clock decides between
-// the two middle values of an even count.
+// estimateOffset returns groupClock.earliest for the members at addresses that still answer, minus now.
+// It is zero without a majority.
 func (h *clockHistory) estimateOffset(now time.Time, addresses ...string) time.Duration {
-	readings := h.estimateReadings(now, addresses...)
-	if len(readings)%2 == 0 {
-		readings = append(readings, now.UnixMilli())
+	answering := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		sample, isKnown := h.samples.Load(address)
+		return !isKnown || now.Sub(sample.(clockSample).receivedAt) > maxClockSampleAge
+	})
+	clock := newGroupClock(now, h.estimateReadings(now, answering...), len(addresses))
+	if clock == nil {
+		return 0
 	}
-	slices.Sort(readings)
-	return time.Duration(readings[len(readings)/2]-now.UnixMilli()) * time.Millisecond
+	return time.Duration(clock.earliest-now.UnixMilli()) * time.Millisecond
 }
 
 // readMemberTime returns the time by which the index has dated the reports of backups and mirrors.

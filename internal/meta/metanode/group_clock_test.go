@@ -66,8 +66,19 @@ func TestClockOffsetCorrectsOnlyAnOutvotedLeader(t *testing.T) {
 		history.samples.Store(address, clockSample{now.Add(offset).UnixMilli(), now})
 	}
 	require.Equal(t, -time.Hour, history.estimateOffset(now, "leader", "second", "third"))
-	require.Zero(t, history.estimateOffset(now, "leader", "second"))
 	require.Zero(t, history.estimateOffset(now, "unknown"))
+	history.samples.Store("third", clockSample{now.UnixMilli(), now})
+	require.Zero(t, history.estimateOffset(now, "leader", "second", "third"))
+}
+
+func TestClockOffsetFollowsTheSlowerOfTwoRunningMembers(t *testing.T) {
+	now := time.Now()
+	var history clockHistory
+	history.samples.Store("slow", clockSample{now.Add(-time.Hour).UnixMilli(), now})
+	history.samples.Store("correct", clockSample{now.UnixMilli(), now})
+	history.samples.Store("stopped", clockSample{now.Add(-time.Minute).UnixMilli(), now.Add(-time.Minute)})
+	require.Equal(t, -time.Hour, history.estimateOffset(now, "slow", "correct", "stopped"))
+	require.Equal(t, -time.Hour, history.estimateOffset(now, "slow", "correct"))
 }
 
 // The leader has no third reading, because the group has two voters, or the third stopped before the leader started.
