@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
@@ -20,6 +22,9 @@ import (
 
 // flashListFileName is a file of the data directory. It lists the flash directories that may hold its blobs.
 const flashListFileName = ".flash-directories"
+
+// listChecksumPrefix begins the list's last element. Earlier releases take that for a missing directory.
+const listChecksumPrefix = "crc32:"
 
 // damagedListSuffix names the copy of a damaged list. No erasure succeeds until the operator has removed it.
 const damagedListSuffix = ".damaged"
@@ -86,9 +91,8 @@ func (f formerFlash) recordCurrentDirectory() (listed []string, err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	needsWrite := json.Unmarshal(content, &listed) != nil
-	if needsWrite {
-		listed = nil
+	listed, needsWrite, isDamaged := decodeFlashList(content)
+	if isDamaged {
 		if err := replaceFileDurably(f.listPath+damagedListSuffix, content); err != nil {
 			return nil, err
 		}
@@ -102,8 +106,34 @@ func (f formerFlash) recordCurrentDirectory() (listed []string, err error) {
 	return listed, f.writeList(listed)
 }
 
+// decodeFlashList returns whichever of the list's two copies matches the checksum or the other copy.
+// It accepts a list without a checksum, as earlier releases wrote it.
+func decodeFlashList(content []byte) (directories []string, needsWrite, isDamaged bool) {
+	if json.Unmarshal(content, &directories) != nil {
+		return nil, true, true
+	}
+	lastIndex := len(directories) - 1
+	if lastIndex < 0 || !strings.HasPrefix(directories[lastIndex], listChecksumPrefix) {
+		return directories, lastIndex >= 0, false
+	}
+	copies := [][]string{directories[:lastIndex/2], directories[lastIndex/2 : lastIndex]}
+	for _, candidate := range copies {
+		if formatListChecksum(candidate) == directories[lastIndex] {
+			return candidate, !slices.Equal(copies[0], copies[1]), false
+		}
+	}
+	if slices.Equal(copies[0], copies[1]) {
+		return copies[0], true, false
+	}
+	return nil, true, true
+}
+
+func formatListChecksum(directories []string) string {
+	return fmt.Sprintf("%s%08x", listChecksumPrefix, crc32.ChecksumIEEE([]byte(strings.Join(directories, "\x00"))))
+}
+
 func (f formerFlash) writeList(directories []string) error {
-	content, err := json.Marshal(directories)
+	content, err := json.Marshal(slices.Concat(directories, directories, []string{formatListChecksum(directories)}))
 	if err != nil {
 		return err
 	}

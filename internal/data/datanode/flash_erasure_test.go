@@ -1,6 +1,7 @@
 package datanode
 
 import (
+	"encoding/json"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -31,4 +32,26 @@ func TestFlashIsUnusedIfItsDirectoryCannotBeRecorded(t *testing.T) {
 	require.Contains(t, n.describeFlash().Error, "cannot record --flash-dir")
 	require.NoError(t, os.Mkdir(config.Directory, 0o700))
 	require.ErrorContains(t, n.formerFlash.waitUntilErased(t.Context()), "restart the node")
+}
+
+func TestNoFlippedBitHidesAListedFlashDirectory(t *testing.T) {
+	config := Config{Directory: t.TempDir()}
+	flash := newFormerFlash(&config)
+	require.NoError(t, os.WriteFile(flash.listPath, []byte(`["/flash"]`), 0o600))
+	listed, err := flash.recordCurrentDirectory()
+	require.NoError(t, err)
+	require.Equal(t, []string{"/flash"}, listed, "a list without a checksum is valid")
+	content, err := os.ReadFile(flash.listPath)
+	require.NoError(t, err)
+	for index := range content {
+		flash = newFormerFlash(&Config{Directory: t.TempDir()})
+		content[index] ^= 1
+		require.NoError(t, os.WriteFile(flash.listPath, content, 0o600))
+		listed, err = flash.recordCurrentDirectory()
+		require.NoError(t, err)
+		if json.Valid(content) || flash.checkDamagedList() == nil {
+			require.Contains(t, listed, "/flash", "%s", content)
+		}
+		content[index] ^= 1
+	}
 }
