@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -24,7 +25,10 @@ func (c *adminFlags) updateSettings(ctx context.Context, update *indexcmd.Update
 		}
 	}
 	status, err := requestStatus(ctx, client)
-	if err != nil {
+	if err != nil && update != nil {
+		fmt.Fprintf(os.Stderr, "The change is committed, but the settings cannot be shown: %v\n", err)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	settings := status.Settings

@@ -240,6 +240,18 @@ func TestCollectionIsTurnedOffWhileAllDataNodesAreDown(t *testing.T) {
 	require.Regexp(t, `"collection_enabled":\s*false`, cluster.Run("status", "--json"))
 }
 
+func TestCollectionIsTurnedOffWhileTheRestartedGroupWaitsForDataNodes(t *testing.T) {
+	cluster := startForkCluster(t, 1)
+	dataNodes, members := cluster.ListNames(harness.RoleData), cluster.ListNames(harness.RoleMeta)
+	cluster.Kill(dataNodes...)
+	cluster.Kill(members...)
+	cluster.Start(members...)
+	cluster.Run("collection", "off")
+	cluster.Start(dataNodes...)
+	cluster.WaitUntilSettled()
+	require.Regexp(t, `"collection_enabled":\s*false`, cluster.Run("status", "--json"))
+}
+
 // A gateway that finds the upload completed cannot tell whether that commit got its witness.
 func TestRepeatedCompletionIsNotAcknowledgedWithoutWitness(t *testing.T) {
 	cluster := startForkCluster(t, 1)
