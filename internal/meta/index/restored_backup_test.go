@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 )
 
@@ -17,4 +18,12 @@ func TestRestoredFirstBackupIsRecorded(t *testing.T) {
 		require.NoError(t, f.StartLineage(f.GetPosition(), kind))
 		require.Equal(t, isBackup, f.GetSettings().LastBackupAt != 0, "kind %d", kind)
 	}
+}
+
+func TestRestoreForgetsThatTheFormerDisksWereFull(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{IndexFull: new(true)}})
+	require.NoError(t, f.StartLineage(f.GetPosition(), model.RestoreBackup))
+	require.False(t, f.GetSettings().IndexFull)
 }

@@ -38,6 +38,8 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 	}
 	// A blob that has moved since the backup is unreadable until background work has copied it.
 	t.Settings.BackgroundPaused = false
+	// The flag describes the former group's disks. The leader sets it again if a disk is still full.
+	t.Settings.IndexFull = false
 	if t.PlacementMap != nil {
 		if t.Format >= model.Format4 && t.Settings.InterruptedRestoreCount == 0 {
 			t.storeMap(t.PlacementMap.MarkRemovedNodes(kind != model.RestoreUnknown))
