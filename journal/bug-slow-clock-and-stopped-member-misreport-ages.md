@@ -6,9 +6,12 @@
 
 **Cause.** The index dates reports by the slower of the two running members. The status subtracted them from a median that included the stopped member's last reading.
 
-**Fix.** The status and the metrics compute the same bound as the leader does for the index, from the members that still answer. That bound can decrease, so a mirror whose last report
+**Fix.** Backups are dated and measured by the upper bound of the members' clocks, which one slow clock does not lower.
+For mirrors, the status and the metrics compute the same bound as the leader does for the index, from the members that still answer. That bound can decrease, so a mirror whose last report
 lies 15 s in the future is down too. One assertion of `TestClockOffsetCorrectsOnlyAnOutvotedLeader` expected the local clock with two members, and was replaced by the test below.
 
-**Limit.** If the bound changes between a backup and the status, because a member stops or returns while another is slow, that backup's age is off by the clock's error until the next backup.
+**Failed attempt.** The lower bound for backups too. It moves when a member stops or returns beside a slow one, and would hide an older backup's age.
 
-**Tests.** `TestClockOffsetFollowsTheSlowerOfTwoRunningMembers`, `TestSilentMirrorIsDownAfterTheMembersTimeHasDecreased`.
+**Limit.** A fast clock that wins without a third reading (`TestKnownBugFastClockWinsWithoutAThirdReading`) overstates the backup's age.
+
+**Tests.** `TestSlowMemberDoesNotBackdateABackup`, `TestClockOffsetFollowsTheSlowerOfTwoRunningMembers`, `TestSilentMirrorIsDownAfterTheMembersTimeHasDecreased`.

@@ -35,7 +35,7 @@ type View struct {
 	Settings model.Settings
 	// ReadUsage copies the current digest of every partition.
 	ReadUsage func() []model.Digest
-	// ClockOffset is the time by which the index dates reports, minus the leader's.
+	// ClockOffset is the time by which the index dates backups, minus the leader's.
 	ClockOffset time.Duration
 }
 

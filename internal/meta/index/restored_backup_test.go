@@ -2,6 +2,7 @@ package index
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,4 +27,15 @@ func TestRestoreForgetsThatTheFormerDisksWereFull(t *testing.T) {
 	f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{IndexFull: new(true)}})
 	require.NoError(t, f.StartLineage(f.GetPosition(), model.RestoreBackup))
 	require.False(t, f.GetSettings().IndexFull)
+}
+
+func TestSlowMemberDoesNotBackdateABackup(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	f.requireCommit(indexcmd.Command{Maintenance: &indexcmd.Maintenance{
+		AdvanceClock:   &indexcmd.AdvanceClock{Uptime: time.Second, WallTime: f.now.Add(-day).UnixMilli()},
+		LatestWallTime: f.now.UnixMilli(),
+	}})
+	f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{LastBackupAt: f.now.UnixMilli()}})
+	require.Equal(t, f.now.UnixMilli(), f.GetSettings().LastBackupAt)
 }

@@ -95,7 +95,8 @@ func (n *node) assessStop(
 func (n *node) GetView() controller.View {
 	return controller.View{
 		State: n.addGroupStatus(n.index.GetState()), Map: n.index.GetMap(), Settings: n.index.GetSettings(),
-		ReadUsage: n.index.ListDigests, ClockOffset: time.Until(n.readMemberTime()),
+		ReadUsage:   n.index.ListDigests,
+		ClockOffset: n.clocks.estimateLatestOffset(time.Now(), n.group.GetStatus().Members...),
 	}
 }
 

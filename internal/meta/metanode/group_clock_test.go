@@ -79,6 +79,9 @@ func TestClockOffsetFollowsTheSlowerOfTwoRunningMembers(t *testing.T) {
 	history.samples.Store("stopped", clockSample{now.Add(-time.Minute).UnixMilli(), now.Add(-time.Minute)})
 	require.Equal(t, -time.Hour, history.estimateOffset(now, "slow", "correct", "stopped"))
 	require.Equal(t, -time.Hour, history.estimateOffset(now, "slow", "correct"))
+	require.Zero(t, history.estimateLatestOffset(now, "slow", "correct", "stopped"))
+	history.samples.Store("fast", clockSample{now.Add(time.Hour).UnixMilli(), now})
+	require.Zero(t, history.estimateLatestOffset(now, "fast", "correct", "stopped"))
 }
 
 // The leader has no third reading, because the group has two voters, or the third stopped before the leader started.

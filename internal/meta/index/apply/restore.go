@@ -148,7 +148,8 @@ func (t *Transaction) updateRecoverySettings(command *indexcmd.UpdateSettings, s
 	if command.LastBackupAt != 0 && t.Format >= model.Format4 {
 		// A time in the future would hide the age of every later backup.
 		// The members' time is read only about once a second, so a slightly later one is right.
-		if present := max(t.LeaderTime, t.WallTime); settings.LastBackupAt > present+maxClientClockLag.Milliseconds() {
+		present := max(t.LeaderTime, t.WallTime, t.MinTimestamp)
+		if settings.LastBackupAt > present+maxClientClockLag.Milliseconds() {
 			settings.LastBackupAt = present
 		}
 		if command.IsArchive {
