@@ -1,8 +1,11 @@
 package query
 
 import (
+	"encoding/binary"
+	"maps"
 	"slices"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
@@ -88,31 +91,69 @@ func (v *View) readDeletions(query *indexquery.DeletionsQuery) (*indexquery.Dele
 	return page, nil
 }
 
-// readManifests reads up to Limit rows. The cursor is the key of the next row.
+// manifestCursorHeaderSize is the size of the bucket ID and the version ID that precede the key in a cursor.
+const manifestCursorHeaderSize = 16
+
+func encodeManifestCursor(bucket model.BucketID, row *rows.Version) []byte {
+	cursor := binary.BigEndian.AppendUint64(nil, uint64(bucket))
+	return append(binary.BigEndian.AppendUint64(cursor, uint64(row.Version)), row.Key...)
+}
+
+// decodeManifestCursor returns zero values for an empty cursor. A cursor of release 0.3.0 or earlier is a row key,
+// which starts with its table.
+func decodeManifestCursor(cursor []byte) (target indexcmd.ObjectKey, version model.VersionID, err error) {
+	if len(cursor) == 0 {
+		return target, 0, nil
+	}
+	if len(cursor) < manifestCursorHeaderSize || cursor[0] != 0 {
+		return target, 0, model.Errorf(model.CodeInvalidArgument,
+			"the cursor is from a metadata node of another release; run the command again")
+	}
+	target.Bucket = model.BucketID(binary.BigEndian.Uint64(cursor))
+	target.Key = string(cursor[manifestCursorHeaderSize:])
+	return target, model.VersionID(binary.BigEndian.Uint64(cursor[8:])), nil
+}
+
+// readManifests reads up to Limit rows: by bucket, by key, and newest first. A version keeps its position in that
+// order when it becomes current or noncurrent. The cursor names the last row that was read.
 func (v *View) readManifests(query *indexquery.ManifestsQuery) (*indexquery.ManifestPage, error) {
 	if query.Limit <= 0 {
 		return nil, model.Errorf(model.CodeInvalidArgument, "the limit is %d, expected a positive number", query.Limit)
 	}
+	after, afterVersion, err := decodeManifestCursor(query.Cursor)
+	if err != nil {
+		return nil, err
+	}
 	page := new(indexquery.ManifestPage)
 	rowCount, blobCount := 0, 0
-	for key, value := range v.ScanVersions(query.Cursor) {
-		if rowCount == min(query.Limit, maxInventoryCount) || blobCount >= maxInventoryCount {
-			page.Next = slices.Clone(key)
-			break
+	for _, id := range slices.Sorted(maps.Keys(v.BucketsByID)) {
+		name := v.BucketsByID[id].Name
+		if id < after.Bucket || page.Next != nil || model.IsInternalBucket(name) {
+			continue
 		}
-		target := rows.DecodeObjectKey(key)
-		row := v.DecodeVersion(target.Key, value, rows.Table(key[0]))
-		if name := v.BucketsByID[target.Bucket].Name; !row.IsDeleteMarker && !model.IsInternalBucket(name) {
-			manifest := indexquery.Manifest{
-				Bucket: name, Key: row.Key, Version: row.Version, Blobs: row.Blobs,
+		cursor := v.OpenVersionCursor(id, "", true)
+		if id == after.Bucket {
+			cursor.SeekAfter(after.Key, afterVersion)
+		} else {
+			cursor.SeekKey("")
+		}
+		for ; cursor.IsValid(); cursor.Advance() {
+			row := cursor.ReadRow()
+			if !row.IsDeleteMarker {
+				manifest := indexquery.Manifest{Bucket: name, Key: row.Key, Version: row.Version, Blobs: row.Blobs}
+				page.Manifests = append(page.Manifests, manifest)
+				if query.IncludeSeals {
+					page.Seals = append(page.Seals, row.Seals)
+				}
 			}
-			page.Manifests = append(page.Manifests, manifest)
-			if query.IncludeSeals {
-				page.Seals = append(page.Seals, row.Seals)
+			rowCount++
+			blobCount += len(row.Blobs)
+			if rowCount == min(query.Limit, maxInventoryCount) || blobCount >= maxInventoryCount {
+				page.Next = encodeManifestCursor(id, row)
+				break
 			}
 		}
-		rowCount++
-		blobCount += len(row.Blobs)
+		cursor.Close()
 	}
 	return page, nil
 }
