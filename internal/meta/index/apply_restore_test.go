@@ -67,6 +67,20 @@ func TestClosedIndexExpiresNothing(t *testing.T) {
 	require.Nil(t, f.resolveObject("photos", "photo", model.LatestVersion))
 }
 
+func TestClosedIndexAbortsNoUploadByRule(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	rules := []model.LifecycleRule{{IsEnabled: true, AbortUploadDays: 1}}
+	ref := f.createUpload(f.createBucket(model.Bucket{Name: "photos", Lifecycle: rules}), model.Upload{Key: "video"})
+	query := indexquery.Query{ListParts: &indexquery.ListPartsQuery{Upload: ref}, IgnoresClosure: true}
+	require.NoError(t, f.StartLineage(f.GetPosition(), model.RestoreBackup))
+	f.advanceTime(72*time.Hour, time.Hour)
+	require.Nil(t, f.query(query).Error)
+	f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{Open: true}})
+	f.advanceTime(24*time.Hour, time.Hour)
+	f.requireRejection(model.CodeNoSuchUpload, f.buildPart(ref, 1))
+}
+
 func TestBlobsOfTheBackupSkipTheGracePeriodAndStayInTheDeletionLog(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)

@@ -106,9 +106,14 @@ func (p *Planner) planSessions(v *query.View, steps *[]*indexcmd.Maintenance) (i
 
 func (p *Planner) planUploads(v *query.View, steps *[]*indexcmd.Maintenance) (isFinished bool) {
 	uploadCount, blobCount := 0, 0
+	isExpired := v.IsUploadExpired
+	// No lifecycle rule runs in a closed cluster.
+	if v.Settings.IsClosed {
+		isExpired = v.IsUploadAbandoned
+	}
 	first, last := rows.TableUnlistedUpload, rows.TableUpload
 	p.uploadCursor = scanStep(v, p.uploadCursor, first, last, func(_, value []byte) bool {
-		if upload := rows.DecodeRecord[rows.Upload](&v.Reader, value); v.IsUploadExpired(upload) {
+		if upload := rows.DecodeRecord[rows.Upload](&v.Reader, value); isExpired(upload) {
 			*steps = append(*steps, &indexcmd.Maintenance{ExpireUpload: new(upload.GetRef())})
 			uploadCount++
 			blobCount += upload.BlobCount

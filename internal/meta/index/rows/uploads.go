@@ -79,9 +79,15 @@ func (s *State) FindUpload(reader *Reader, ref indexcmd.UploadRef) (*Upload, err
 	return nil, ErrNoSuchUpload
 }
 
-// IsUploadExpired reports whether an upload has been idle too long, has lost its bucket, or is
-// selected by a lifecycle rule.
+// IsUploadExpired reports whether an upload is abandoned, or is selected by a lifecycle rule.
 func (s *State) IsUploadExpired(upload *Upload) bool {
+	return s.IsUploadAbandoned(upload) ||
+		!upload.Upload.IsInternal && upload.Upload.Completed == nil &&
+			isUploadSelected(s.BucketsByID[upload.Bucket].Lifecycle, &upload.Upload, &s.Header)
+}
+
+// IsUploadAbandoned reports whether an upload has been idle too long, or has lost its bucket.
+func (s *State) IsUploadAbandoned(upload *Upload) bool {
 	bucket := s.BucketsByID[upload.Bucket]
 	// LastActive trails the real time of the last command by up to one clock step.
 	idleTime := s.Uptime - upload.LastActive - s.GetClockStep()
@@ -93,6 +99,5 @@ func (s *State) IsUploadExpired(upload *Upload) bool {
 	case upload.Upload.Completed != nil:
 		return idleTime > CompletedUploadRetention
 	}
-	return idleTime > cmp.Or(s.Settings.UploadExpiry, model.DefaultUploadExpiry) ||
-		isUploadSelected(bucket.Lifecycle, &upload.Upload, &s.Header)
+	return idleTime > cmp.Or(s.Settings.UploadExpiry, model.DefaultUploadExpiry)
 }
