@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/rpc"
@@ -111,6 +112,42 @@ func TestErasureCoversTheCheckpointOfAnAbandonedBackup(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, bucket.DeleteObject(t.Context(), key))
 	deletedAt := float64(time.Now().Unix())
+	harness.WaitUntil(t, func() error {
+		if until := cluster.ReadMetric("meta-1", "photostore_index_erased_until_seconds"); until <= deletedAt {
+			return fmt.Errorf("the member has erased until %.0f, expected after %.0f", until, deletedAt)
+		}
+		return nil
+	})
+	require.Empty(t, harness.ListFilesContaining(t, key, cluster.Dev.GetNodeDirectory("meta-1")))
+}
+
+// The log entry that removes the record of a completed upload has its key. Deleting the bucket makes that entry due.
+func TestErasureCoversTheExpiryOfACompletedUpload(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, GCGrace: 4 * time.Second,
+		Arguments: map[string][]string{"meta": {"--erasure-interval=1s"}},
+	})
+	bucket, key := cluster.CreateBucket("photos"), rand.Text()
+	upload, err := bucket.Client.CreateMultipartUpload(t.Context(),
+		&s3.CreateMultipartUploadInput{Bucket: &bucket.Name, Key: &key})
+	require.NoError(t, err)
+	part, err := bucket.Client.UploadPart(t.Context(), &s3.UploadPartInput{
+		Bucket: &bucket.Name, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
+		Body: strings.NewReader("content"),
+	})
+	require.NoError(t, err)
+	parts := []types.CompletedPart{{ETag: part.ETag, PartNumber: new(int32(1))}}
+	_, err = bucket.Client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+		Bucket: &bucket.Name, Key: &key, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	})
+	require.NoError(t, err)
+	require.NoError(t, bucket.DeleteObject(t.Context(), key))
+	deletedAt := float64(time.Now().Unix())
+	waitForErasurePasses(t, cluster, "meta-1", 3)
+	_, err = bucket.Client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: &bucket.Name})
+	require.NoError(t, err)
 	harness.WaitUntil(t, func() error {
 		if until := cluster.ReadMetric("meta-1", "photostore_index_erased_until_seconds"); until <= deletedAt {
 			return fmt.Errorf("the member has erased until %.0f, expected after %.0f", until, deletedAt)

@@ -41,7 +41,8 @@ const (
 type erasureMark struct {
 	Time  time.Time      `json:"time"`
 	Index model.LogIndex `json:"index"`
-	// AppliedUntil is earlier than Time for as long as the node lags behind its group.
+	// AppliedUntil is earlier than Time for as long as the node lags behind its group. It is also no later than
+	// the completion of any upload that still has its record, because the entry that will expire it has the key.
 	AppliedUntil time.Time `json:"applied_until,omitzero"`
 }
 
@@ -109,6 +110,15 @@ func (n *node) markErasure() erasureMark {
 	if mark.Index, mark.AppliedUntil = n.index.GetAppliedTime(); mark.AppliedUntil.After(mark.Time) {
 		mark.AppliedUntil = mark.Time
 	}
+	uploads, _, err := n.index.Read([]indexquery.Query{{OldestCompletion: true}})
+	if err != nil {
+		n.logger.Warn("cannot read the completed uploads; the next pass of erasure will not count", "error", err)
+		mark.AppliedUntil = time.Time{}
+	} else if oldest := uploads[0].OldestCompletion; oldest != 0 && oldest <= mark.AppliedUntil.UnixMilli() {
+		mark.AppliedUntil = time.UnixMilli(oldest)
+	}
+	// The index must cover the expiry of each upload that the query has not found.
+	mark.Index, _ = n.index.GetAppliedTime()
 	return mark
 }
 
