@@ -16,4 +16,4 @@ A count of lost blobs instead of their IDs would not tell a released node what i
 So does one whose blob has a corrupt copy, or may be on a holder that does not answer.
 
 **Tests.** `TestPartitionWithALostBlobMoves`, `TestPartitionWithALostBlobKeepsItsFormerOwnerWithoutProof` and `TestAuditRevokesAPartialConfirmation` in `internal/data/reconcile`,
-and `TestRetirementFinishesDespiteLostBlobs` in `test/rebalance`.
+and `TestRetirementFinishesDespiteLostBlobs` and `TestRetirementWaitsForDropLostIfEveryCopyIsCorrupt` in `test/rebalance`.

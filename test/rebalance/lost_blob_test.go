@@ -1,10 +1,13 @@
 package rebalance_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,4 +39,33 @@ func TestRetirementFinishesDespiteLostBlobs(t *testing.T) {
 	cluster.Terminate(holder)
 	load.StopAndVerify()
 	require.Contains(t, cluster.TryRun("status").Stdout, "UNAVAILABLE")
+}
+
+// A retired node erases its disk, and a corrupt copy must stay until a good one replaces it or its object is dropped.
+func TestRetirementWaitsForDropLostIfEveryCopyIsCorrupt(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 4, GCGrace: 4 * time.Second})
+	pattern := cluster.CreateBucket("photos").PutRandomObject("corrupt", 1000)[:32]
+	var holders []string
+	for _, name := range cluster.ListNames(harness.RoleData) {
+		if len(cluster.FindBytes(name, pattern)) > 0 {
+			holders = append(holders, name)
+		}
+	}
+	require.Len(t, holders, 3)
+	cluster.Pause(holders...)
+	for _, name := range holders {
+		cluster.CorruptBytes(name, pattern)
+	}
+	cluster.Resume(holders...)
+
+	cluster.Run("node", "retire", holders[0])
+	harness.WaitUntil(t, func() error {
+		if status := cluster.TryRun("status").Stdout; !strings.Contains(status, "cannot copy blob") {
+			return errors.New(status)
+		}
+		return nil
+	})
+	require.Contains(t, cluster.Run("object", "drop-lost", "--force"), "photos/corrupt")
+	cluster.Run("node", "retire", holders[0], "--wait")
 }
