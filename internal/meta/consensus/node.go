@@ -71,12 +71,12 @@ type Config struct {
 // Status is a summary of a Node.
 type Status struct {
 	replica.Status
-	// Members holds the addresses of all members. It must not be modified.
-	Members []string
+	// Members holds the addresses of all members, and Voters those that are no learners. Neither may be modified.
+	Members, Voters []string
 }
 
 // CountVoters returns the number of members that are no learners.
-func (s Status) CountVoters() int { return len(s.Members) - s.LearnerCount }
+func (s Status) CountVoters() int { return len(s.Voters) }
 
 // Node is a running member. It is safe for concurrent use.
 type Node struct {
@@ -214,12 +214,15 @@ func (n *Node) publishStatus() {
 	if previous.Status == current {
 		return
 	}
-	status := &Status{Status: current, Members: previous.Members}
+	status := &Status{Status: current, Members: previous.Members, Voters: previous.Voters}
 	hasNewMembers := current.MembershipIndex != previous.MembershipIndex
 	if hasNewMembers {
-		status.Members = nil
+		status.Members, status.Voters = nil, nil
 		for _, member := range n.core.GetMembers() {
 			status.Members = append(status.Members, member.Address)
+			if !member.IsLearner {
+				status.Voters = append(status.Voters, member.Address)
+			}
 		}
 	}
 	n.status.Store(status)

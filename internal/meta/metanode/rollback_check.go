@@ -19,6 +19,7 @@ import (
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 // rollbackCheck keeps a member from answering in a term whose log may lack an acknowledged commit (invariant I8).
 // The member confirms each term by one of these facts:
 //
-//  1. A majority of the members follow that term's leader, and each has confirmed a term since its process
+//  1. A majority of the voters follow that term's leader, and each has confirmed a term since its process
 //     started. A disk is rolled back only between two processes.
 //  2. The leader has compared its log with the witnesses of all data nodes, except a set whose failure
 //     the store must tolerate (see witnessDomains). That misses a witness whose round reached no other node.
@@ -103,7 +104,7 @@ func (c *rollbackCheck) confirmTerm(ctx context.Context, minTerm uint64) error {
 			c.storeConfirmation(applied, true)
 			return nil
 		}
-		if err := c.pollMembers(ctx, applied, refusal); err != nil {
+		if err := c.pollMembers(ctx, group.GetStatus(), applied, refusal); err != nil {
 			return err
 		}
 	}
@@ -224,7 +225,9 @@ func listAwaitedNodes(placementMap *ring.Map, isChecked func(*ring.Node) bool) (
 
 // pollMembers returns nil if fact 1 or 4 holds for the term of applied. Otherwise it returns the leader's
 // error, or refusal.
-func (c *rollbackCheck) pollMembers(ctx context.Context, applied model.Witness, refusal error) error {
+func (c *rollbackCheck) pollMembers(
+	ctx context.Context, status consensus.Status, applied model.Witness, refusal error,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmationPollTimeout)
 	defer cancel()
 	type outcome struct {
@@ -232,11 +235,10 @@ func (c *rollbackCheck) pollMembers(ctx context.Context, applied model.Witness, 
 		confirmed *model.Witness
 		err       error
 	}
-	status := c.node.group.GetStatus()
 	outcomes := make(chan outcome, len(status.Members))
 	for _, address := range status.Members {
 		if address == c.address {
-			outcomes <- outcome{confirmed: c.confirmed.Load()}
+			outcomes <- outcome{address: address, confirmed: c.confirmed.Load()}
 			continue
 		}
 		go func() {
@@ -250,7 +252,10 @@ func (c *rollbackCheck) pollMembers(ctx context.Context, applied model.Witness, 
 		case result.err != nil && result.address == status.Leader:
 			refusal = model.Errorf(model.CodeUnavailable, "%v", result.err)
 		case result.err == nil && result.confirmed.Group == applied.Group:
-			if missingCount--; missingCount == 0 || result.confirmed.Term == applied.Term {
+			if slices.Contains(status.Voters, result.address) {
+				missingCount--
+			}
+			if missingCount == 0 || result.confirmed.Term == applied.Term {
 				return nil
 			}
 		}
