@@ -22,6 +22,7 @@ type checkErasedCommand struct {
 	NoBackups           bool          `xor:"backups" help:"State that no backup is left."`
 	CheckedDestinations bool          `help:"State that you have checked the destination of every mirror."`
 	WipedReplacedDisks  bool          `help:"State that every data disk that was replaced has been wiped or destroyed."`
+	WipedUnknownDisks   bool          `help:"State that every data disk that a restored index lacks has been retired, wiped or destroyed."`
 	Timeout             time.Duration `default:"10m" help:"How long a data node may take to compare its disk with the index and to erase."`
 }
 
@@ -55,7 +56,7 @@ func (c *checkErasedCommand) runCheck(ctx context.Context) (*deletionproof.Repor
 		Before: c.Before.Time, Bucket: bucket, Prefix: prefix, BackupDirectories: c.Backups, HasNoBackups: c.NoBackups,
 		HasCheckedDestinations: c.CheckedDestinations, FindOldestBackupFile: archive.FindOldestFile,
 		NodeTimeout: c.Timeout, OnProgress: newProgressPrinter(), VersionsGoneAt: c.VersionsGone.Time,
-		HasWipedReplacedDisks: c.WipedReplacedDisks,
+		HasWipedReplacedDisks: c.WipedReplacedDisks, HasWipedUnknownDisks: c.WipedUnknownDisks,
 	})
 }
 

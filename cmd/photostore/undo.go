@@ -18,6 +18,8 @@ type undoCommand struct {
 	To          pastTime `required:"" placeholder:"TIME" help:"The time whose state returns, such as 2027-01-08T14:05:00Z, or a duration before now, such as 90m."`
 	DeletesOnly bool     `help:"Bring back what was deleted after that time, and keep later uploads and overwrites."`
 	DryRun      bool     `help:"Change nothing. Print each key's action, a tab and BUCKET/KEY."`
+
+	AssumeNoLostChanges bool `help:"After a restore, state that no overwritten key was deleted or got other tags or another ACL between the backup and that time."`
 }
 
 func (c *undoCommand) Run(ctx context.Context) error {
@@ -38,6 +40,7 @@ func (c *undoCommand) Run(ctx context.Context) error {
 	}
 	report, err := undo.Run(ctx, client, undo.Options{
 		Bucket: bucket, Prefix: prefix, Time: c.To.Time, UndoesOnlyDeletes: c.DeletesOnly, IsDryRun: c.DryRun,
+		AssumesNoLostChanges: c.AssumeNoLostChanges,
 		OnKey: func(key string, action undo.Action) {
 			if c.DryRun || action == undo.ActionSkip || action == undo.ActionUnknown {
 				printKey(string(action), key)
@@ -77,7 +80,8 @@ func formatUndoCounts(report *undo.Report) string {
 		text += fmt.Sprintf("; %d unchanged, because the index no longer shows their state of that time", count)
 		if !report.RestoredAt.IsZero() {
 			text += " (a restore has lost the deletes of that time; to undo later ones, give a time after " +
-				report.RestoredAt.Format(time.RFC3339Nano) + " and after the deletes that you repeated)"
+				report.RestoredAt.Format(time.RFC3339Nano) + " and after the deletes that you repeated; " +
+				"to revert overwrites regardless, give --assume-no-lost-changes)"
 		}
 	}
 	if count := report.UnknownAttributesCount; count > 0 {

@@ -59,7 +59,10 @@ func (c *checker) checkBlobs(ctx context.Context) ([]Holder, error) {
 		})
 	}
 	calls.Wait()
-	return slices.DeleteFunc(holders, func(holder Holder) bool { return holder.Kind == "" }), nil
+	if holders = slices.DeleteFunc(holders, func(holder Holder) bool { return holder.Kind == "" }); len(holders) > 0 {
+		return holders, nil
+	}
+	return c.checkUnknownDisks(ctx, placementMap)
 }
 
 // checkGenerationTimes refuses a log from a fast clock, in which a generation seems to follow a later deletion.

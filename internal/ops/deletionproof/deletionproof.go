@@ -38,6 +38,8 @@ type Options struct {
 	HasCheckedDestinations bool
 	// HasWipedReplacedDisks states that the replaced disks that have left the cluster are wiped or destroyed.
 	HasWipedReplacedDisks bool
+	// HasWipedUnknownDisks states the same of the disks that a restored index lacks.
+	HasWipedUnknownDisks bool
 	// NodeTimeout is how long a data node may take to compare its disk and to erase.
 	NodeTimeout time.Duration
 	// OnProgress may be called concurrently.
@@ -52,6 +54,7 @@ const (
 	KindFormat       HolderKind = "format"
 	KindRestore      HolderKind = "restore"
 	KindReplacedDisk HolderKind = "replaced_disk"
+	KindUnknownDisk  HolderKind = "unknown_disk"
 	KindBucket       HolderKind = "bucket"
 	KindGracePeriod  HolderKind = "grace_period"
 	KindDataNode     HolderKind = "data_node"

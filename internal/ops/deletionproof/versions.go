@@ -33,6 +33,9 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 		}
 		keyCount, heldCount, example := 0, 0, ""
 		err := indexread.WalkKeys(ctx, c.index, bucket.ID, c.Prefix, func(keys []indexread.KeyHistory) error {
+			if err := c.applyUploadTimes(ctx, bucket.Name, keys); err != nil {
+				return err
+			}
 			for _, history := range keys {
 				if c.hasLostDeletes {
 					backdateRepeatedChanges(history, c.Before.UnixMilli())

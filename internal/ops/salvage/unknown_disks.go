@@ -40,3 +40,8 @@ func countUnknownDisks(numberings map[model.NodeID]wire.NodeNumbering, maxRestor
 	}
 	return count
 }
+
+// CountUnknownDisks counts the disks of the lost index that placementMap lacks. numberings has those of its nodes.
+func CountUnknownDisks(numberings map[model.NodeID]wire.NodeNumbering, placementMap *ring.Map) int {
+	return countUnknownDisks(numberings, placementMap.GetMaxNodeID())
+}

@@ -9,8 +9,10 @@ import (
 )
 
 // applyUploadTimes sets ModifiedAt of each version that was copied back after a restore to the time of its upload.
-// It returns the keys that have such a version without a recorded time.
-func (u *undoer) applyUploadTimes(ctx context.Context, keys []indexread.KeyHistory) (map[string]bool, error) {
+// undatedKeys have such a version without a recorded time, and laterUploadKeys have one from after u.Time.
+func (u *undoer) applyUploadTimes(
+	ctx context.Context, keys []indexread.KeyHistory,
+) (undatedKeys, laterUploadKeys map[string]bool, err error) {
 	var laterVersions []*indexquery.ListedObject
 	for _, history := range keys {
 		for index := 0; index < len(history) && history[index].ModifiedAt > u.Time.UnixMilli(); index++ {
@@ -21,13 +23,16 @@ func (u *undoer) applyUploadTimes(ctx context.Context, keys []indexread.KeyHisto
 		}
 	}
 	uploadTimes, err := salvage.ReadUploadTimes(ctx, u.index, u.bucket.Name, laterVersions)
-	undatedKeys := map[string]bool{}
+	undatedKeys, laterUploadKeys = map[string]bool{}, map[string]bool{}
 	for version, uploadedAt := range uploadTimes {
 		if uploadedAt.IsZero() {
 			undatedKeys[version.Key] = true
 		} else {
 			version.ModifiedAt = min(version.ModifiedAt, uploadedAt.UnixMilli())
 		}
+		if uploadedAt.UnixMilli() > u.Time.UnixMilli() {
+			laterUploadKeys[version.Key] = true
+		}
 	}
-	return undatedKeys, err
+	return undatedKeys, laterUploadKeys, err
 }

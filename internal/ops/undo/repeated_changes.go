@@ -16,7 +16,16 @@ func (u *undoer) readRestoreTime(ctx context.Context) (time.Time, error) {
 		return time.Time{}, err
 	}
 	targetTime := u.Time.UnixMilli()
-	restoredAt := int64(state.Lineage) // A lineage is the time of its restore.
+	current, _, err := indexread.RunQuery(ctx, u.index, indexquery.Query{Settings: true})
+	if err != nil {
+		return time.Time{}, err
+	}
+	finishedAt := current.Settings.CollectionResumedAt
+	if endedAt := current.Settings.RestoreEndedAt; endedAt != 0 {
+		finishedAt = min(finishedAt, endedAt)
+	}
+	// A lineage is the time of its restore by the clock of one member, which may be slow.
+	restoredAt := max(int64(state.Lineage), finishedAt)
 	for _, point := range slices.Backward(result.Restores.Points) {
 		if max(point.Time, point.MutationTime) <= targetTime && targetTime < restoredAt {
 			return time.UnixMilli(restoredAt).UTC(), nil

@@ -38,6 +38,8 @@ type Options struct {
 	// UndoesOnlyDeletes keeps the uploads and overwrites after Time.
 	UndoesOnlyDeletes bool
 	IsDryRun          bool
+	// AssumesNoLostChanges states that no overwritten key lost a delete or a change of attributes in a restore.
+	AssumesNoLostChanges bool
 	// OnKey receives each action once it is done, and OnProgress the counts after each page of keys.
 	OnKey      func(key string, action Action)
 	OnProgress func(*Report)
@@ -106,14 +108,17 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 }
 
 func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) error {
-	undatedKeys, err := u.applyUploadTimes(ctx, keys)
+	undatedKeys, laterUploadKeys, err := u.applyUploadTimes(ctx, keys)
 	if err != nil {
 		return err
 	}
 	var changes, uncertain []*change
 	for _, history := range keys {
 		planned := planChange(history, u.Time.UnixMilli(), u.UndoesOnlyDeletes)
-		if undatedKeys[planned.newest.Key] || u.hasRepeatedDelete(history, planned.source) {
+		// An operator cannot repeat a lost delete or change of attributes that a later upload has followed.
+		mayLackChange := planned.source != nil && laterUploadKeys[planned.newest.Key] &&
+			!u.report.RestoredAt.IsZero() && !u.AssumesNoLostChanges
+		if mayLackChange || undatedKeys[planned.newest.Key] || u.hasRepeatedDelete(history, planned.source) {
 			planned.action = ActionUnknown
 		}
 		if planned.action != "" && planned.newest.Version > u.lastVersion {

@@ -1,0 +1,37 @@
+package deletionproof
+
+import (
+	"context"
+	"fmt"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/ops/salvage"
+)
+
+// checkUnknownDisks covers the disks that joined after the backup of the last restore, and have not registered since.
+// Only the other disks remember them.
+func (c *checker) checkUnknownDisks(ctx context.Context, placementMap *ring.Map) ([]Holder, error) {
+	state := c.index.GetState()
+	if c.HasWipedUnknownDisks || state.Format < model.Format4 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.NodeTimeout)
+	defer cancel()
+	numberings := map[model.NodeID]wire.NodeNumbering{}
+	for node := range placementMap.Nodes() {
+		numbering, err := wire.MethodReadFormerNumbering.Call(ctx, c.index.GetTransport(), node.Address, &state.Lineage)
+		if err != nil {
+			return nil, fmt.Errorf("read the former node IDs from data node %s: %w", node.Name, err)
+		}
+		numberings[node.ID] = *numbering
+	}
+	count := salvage.CountUnknownDisks(numberings, placementMap)
+	if count == 0 {
+		return nil, nil
+	}
+	return []Holder{{Kind: KindUnknownDisk, Reason: fmt.Sprintf("the restored index lacks %d data disks of the lost "+
+		"one; start them and run `photostore finish-restore`, or wipe or destroy them and give --wiped-unknown-disks",
+		count)}}, nil
+}

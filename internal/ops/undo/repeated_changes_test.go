@@ -1,0 +1,33 @@
+package undo
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+// slowRestoreIndex has a lineage whose time precedes that of its backup.
+type slowRestoreIndex struct{ Index }
+
+func (slowRestoreIndex) QueryAll(
+	context.Context, []indexquery.Query,
+) ([]indexquery.QueryResult, indexquery.State, error) {
+	return []indexquery.QueryResult{{
+		Restores: &indexquery.RestoreHistory{Points: []indexquery.RestorePoint{{Time: 2000}}},
+		Settings: &model.Settings{CollectionResumedAt: 3000, RestoreEndedAt: 4000},
+	}}, indexquery.State{Lineage: 1000}, nil
+}
+
+func TestRestoreTimeIgnoresASlowClockOfTheRestoringMember(t *testing.T) {
+	for targetTime, isLost := range map[int64]bool{1500: false, 2500: true, 3500: false} {
+		u := undoer{Options: Options{Time: time.UnixMilli(targetTime)}, index: slowRestoreIndex{}}
+		restoredAt, err := u.readRestoreTime(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, isLost, !restoredAt.IsZero(), "targetTime=%d", targetTime)
+	}
+}

@@ -1,0 +1,23 @@
+# `check-erased` missed a disk that joined after the backup
+
+**Found by** the independent test of the operator's tools.
+
+## How it showed
+
+A data node joined after the backup, and was down during the restore. The check passed while its disk held deleted objects. A disk that joined and was replaced in that time was equally unknown.
+
+## Cause
+
+The check asked only the nodes of the restored map.
+
+## Fix
+
+Each disk remembers its own and the highest node ID of the lost index. An ID that no registered disk had is the holder `unknown_disk`.
+
+**Cost:** a disk that joined and retired after the backup needs `--wiped-unknown-disks` too.
+
+**Limits:** the disks remember only the last lost index. The ID is also overlooked once a new node has taken it and left the map again.
+
+## Test
+
+`TestErasureCheckNamesADiskThatTheRestoredIndexLacks` in `test/salvage`.
