@@ -11,6 +11,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/ops/salvage"
 	"photostore/test/harness"
 )
 
@@ -37,7 +39,7 @@ func TestErasureCheckFindsAVersionThatWasCopiedBackAfterOpen(t *testing.T) {
 
 func TestErasureCheckNamesADiskThatTheRestoredIndexLacks(t *testing.T) {
 	c := startCluster(t, 3)
-	c.photos.PutRandomObject("photo", 100)
+	harness.PutNumberedObjects(t, c.photos, "photo-", 40)
 	backup := c.takeBackup()
 	newNames := c.AddNodes(harness.RoleData, 1)
 	c.WaitUntilSettled()
@@ -56,10 +58,15 @@ func TestErasureCheckNamesADiskThatTheRestoredIndexLacks(t *testing.T) {
 		})
 		return holders
 	}
-	require.Contains(t, waitForDataNodes(), "unknown_disk:")
-	require.NotContains(t, c.ListErasureHolders(before, "--wiped-unknown-disks"), "unknown_disk:")
+	require.Contains(t, waitForDataNodes(), "replaced_disk:unregistered")
+	require.NotContains(t, c.ListErasureHolders(before, "--wiped-unknown-disks"), "replaced_disk:unregistered")
 	c.Start(newNames...)
-	c.WaitForReadiness(newNames...)
+	c.WaitForStatus(func(status *statusapi.Status) error {
+		if !salvage.IsNeeded(status) {
+			return fmt.Errorf("%s has not reported its unsearched disk", newNames[0])
+		}
+		return nil
+	})
 	c.Run("finish-restore")
-	require.NotContains(t, waitForDataNodes(), "unknown_disk:")
+	require.NotContains(t, waitForDataNodes(), "replaced_disk:unregistered")
 }

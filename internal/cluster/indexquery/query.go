@@ -75,6 +75,8 @@ type QueryResult struct {
 	RemovedDeleteTimes []int64 `cbor:"140,keyasint,omitempty"`
 	// SealedTagReleaseTimes is that of rows.Header, and accompanies Settings.
 	SealedTagReleaseTimes map[uint8]int64 `cbor:"192,keyasint,omitempty"`
+	// OldestPutAt accompanies GenerationLog. It is CreatedAt of the oldest internal upload, or zero for none.
+	OldestPutAt int64 `cbor:"247,keyasint,omitempty"`
 	// GenerationLog has the most recent generations that are over, oldest first.
 	GenerationLog []GenerationEnd `cbor:"57,keyasint,omitempty"`
 }

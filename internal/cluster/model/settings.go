@@ -54,6 +54,10 @@ type Settings struct {
 	CollectionResumedAt int64 `cbor:"183,keyasint,omitempty"`
 	// LastReplacedDisk is the name of the last replaced data node that has left the placement map, or "unknown".
 	LastReplacedDisk string `cbor:"184,keyasint,omitempty"`
+	// PutDiscardedAt is when the last internal upload was aborted or expired. MaxDiscardedPutAge is the highest age of
+	// one at that point, in milliseconds.
+	PutDiscardedAt     int64 `cbor:"247,keyasint,omitempty"`
+	MaxDiscardedPutAge int64 `cbor:"248,keyasint,omitempty"`
 	// Format4UpgradedAt is when a cluster that had been in use got Format4, or zero. The blobs of the earlier formats
 	// have a generation below Format4Generation.
 	Format4UpgradedAt int64      `cbor:"230,keyasint,omitempty"`

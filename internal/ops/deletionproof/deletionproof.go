@@ -54,8 +54,8 @@ const (
 	KindFormat       HolderKind = "format"
 	KindRestore      HolderKind = "restore"
 	KindReplacedDisk HolderKind = "replaced_disk"
-	KindUnknownDisk  HolderKind = "unknown_disk"
 	KindBucket       HolderKind = "bucket"
+	KindUpload       HolderKind = "upload"
 	KindGracePeriod  HolderKind = "grace_period"
 	KindDataNode     HolderKind = "data_node"
 	KindMetadataNode HolderKind = "metadata_node"
@@ -102,6 +102,10 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (*Repor
 	if c.removedBefore = c.Before; c.VersionsGoneAt.After(c.Before) {
 		c.removedBefore = c.VersionsGoneAt
 	}
+	uploads, err := c.applyUnfinishedPuts(ctx)
+	if err != nil {
+		return nil, err
+	}
 	stages := []func(context.Context) ([]Holder, error){c.checkVersions, c.checkBlobs, c.checkMetadata, c.checkMirrors}
 	holders := make([][]Holder, len(stages))
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -119,7 +123,7 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (*Repor
 	if err != nil {
 		return nil, err
 	}
-	holders = append(holders, replacedDisks, restores, format)
+	holders = append(holders, uploads, replacedDisks, restores, format)
 	all := append([]Holder{}, slices.Concat(holders...)...) // JSON shows an empty array, not null.
 	return &Report{Before: options.Before.UTC(), IsErased: len(all) == 0, Holders: all}, ctx.Err()
 }

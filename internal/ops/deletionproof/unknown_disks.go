@@ -31,7 +31,7 @@ func (c *checker) checkUnknownDisks(ctx context.Context, placementMap *ring.Map)
 	if count == 0 {
 		return nil, nil
 	}
-	return []Holder{{Kind: KindUnknownDisk, Reason: fmt.Sprintf("the restored index lacks %d data disks of the lost "+
-		"one; start them and run `photostore finish-restore`, or wipe or destroy them and give --wiped-unknown-disks",
-		count)}}, nil
+	return []Holder{{KindReplacedDisk, "unregistered", fmt.Sprintf("the restored index lacks %d data disks of the "+
+		"lost one, which were replaced or are down; start them and run `photostore finish-restore`, "+
+		"or wipe or destroy them and give --wiped-unknown-disks", count)}}, nil
 }

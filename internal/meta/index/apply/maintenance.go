@@ -32,7 +32,7 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 		}
 	case command.ExpireUpload != nil:
 		if upload := t.ReadUpload(*command.ExpireUpload); upload != nil && t.IsUploadExpired(upload) {
-			t.removeUpload(upload)
+			t.discardUpload(upload)
 		}
 	case command.ExpireAttributes != nil && t.Format >= model.Format4:
 		t.expireAttributes(command.ExpireAttributes)

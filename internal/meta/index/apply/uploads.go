@@ -200,9 +200,19 @@ func (t *Transaction) abortUpload(ref indexcmd.UploadRef) error {
 		err = t.checkUploadsUnchanged(uploadScope{bucket: upload.Bucket, upload: ref.ID})
 	}
 	if err == nil {
-		t.removeUpload(upload)
+		t.discardUpload(upload)
 	}
 	return err
+}
+
+// discardUpload removes an upload that has become no object.
+func (t *Transaction) discardUpload(upload *rows.Upload) {
+	if upload.Upload.IsInternal && t.Format >= model.Format4 {
+		now := max(t.batch.time, t.LeaderTime) + 1
+		t.Settings.PutDiscardedAt = max(t.Settings.PutDiscardedAt, now)
+		t.Settings.MaxDiscardedPutAge = max(t.Settings.MaxDiscardedPutAge, now-upload.Upload.CreatedAt)
+	}
+	t.removeUpload(upload)
 }
 
 // removeUpload removes an upload with its remaining parts and staged blobs, and releases their blobs.

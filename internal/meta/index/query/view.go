@@ -67,6 +67,7 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 	case query.RestoredChange != nil:
 		result.HasRestoredChange = v.HasRestoredChange(&v.Reader, query.RestoredChange)
 	case query.GenerationLog:
+		result.OldestPutAt = v.findOldestPut()
 		for _, end := range rows.LoadRecords[indexquery.GenerationEnd](&v.Reader, rows.TableGenerationLog) {
 			result.GenerationLog = append(result.GenerationLog, *end)
 		}
@@ -126,4 +127,14 @@ func (v *View) checkOpen(query *indexquery.Query) error {
 		return nil
 	}
 	return errClosedToClients
+}
+
+func (v *View) findOldestPut() (oldest int64) {
+	for _, value := range v.ScanPrefix(rows.TableUnlistedUpload.EncodePrefix()) {
+		upload := rows.DecodeRecord[rows.Upload](&v.Reader, value).Upload
+		if upload.IsInternal && (oldest == 0 || upload.CreatedAt < oldest) {
+			oldest = upload.CreatedAt
+		}
+	}
+	return oldest
 }
