@@ -11,6 +11,9 @@ it had recorded the later requests under the former ID.
 **Fix.** The leader records the arrival of a DeleteBucket under the bucket's name, and every S3 write claims that name too. The check of signature dates uses the same list.
 The scope of CreateBucket would not do, because rclone sends that request before its uploads, and would get its own delayed writes refused.
 
-**Cost.** One allocation for each write. A DeleteBucket that the index refuses counts too, so a delayed write with a conflict can get a needless 503 after it.
+The independent test of that fix found two gaps. A DeleteBucket that got 409 counted too, and gave a delayed write a needless 503: the gateway now refuses a bucket with
+versions before it proposes anything. And a delayed CreateMultipartUpload left an empty upload in the new bucket: from format 4 it conflicts like other writes.
+
+**Cost.** One allocation for each write, and one listing for each DeleteBucket.
 
 **Test.** `TestDelayedWriteRevivesNothingInARecreatedBucket`.

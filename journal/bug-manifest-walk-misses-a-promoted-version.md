@@ -12,3 +12,6 @@ then reported nothing about that version. A version that became noncurrent was c
 **Cost.** The cursor has a new encoding. If leadership passes from a member of an earlier release during a walk, the command fails and must be run again. If it passes to one, the walk starts over, and counts some versions twice.
 
 **Test.** `TestManifestWalkVisitsEachMovedVersionOnce` in `internal/meta/index`.
+
+The search for losses had the same mistake between its two walks: it read the versions before the uploads, and missed an upload that was completed in between.
+It now reads the uploads first (`TestLostUploadThatIsCompletedDuringTheWalkIsFound`).

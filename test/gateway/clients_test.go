@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -83,14 +85,32 @@ func TestMutationsThatWaitedForAPausedGatewayHaveNoLateEffect(t *testing.T) {
 func TestDelayedWriteRevivesNothingInARecreatedBucket(t *testing.T) {
 	cluster, bucket := startSmallCluster(t, harness.Options{})
 	unchangedBucket := cluster.OpenBucket(cluster.CreateBucket("unchanged").Name, "gateway-1")
+	unchangedBucket.PutRandomObject("other", 100)
 	client := cluster.OpenBucket(bucket.Name, "gateway-2").Client
+	creation, err := http.NewRequestWithContext(t.Context(), http.MethodPost,
+		"http://"+cluster.GetNode("gateway-1").Address+"/"+bucket.Name+"/video?uploads", nil)
+	require.NoError(t, err)
+	creation.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
+	accessKey, err := client.Options().Credentials.Retrieve(t.Context())
+	require.NoError(t, err)
+	require.NoError(t,
+		v4.NewSigner().SignHTTP(t.Context(), accessKey, creation, "UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now()))
 	cluster.Pause("gateway-1")
 	expectedStatuses := map[net.Conn]string{
 		sendWithoutReading(t, presignRequest(t, bucket, http.MethodPut, "key"), "photo"):          "503",
 		sendWithoutReading(t, presignRequest(t, unchangedBucket, http.MethodPut, "key"), "photo"): "200",
+		sendWithoutReading(t, creation, ""):                                                       "503",
 	}
 	time.Sleep(3 * time.Second)
-	_, err := client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: &bucket.Name})
+	// This change makes the index report a conflict, which a refused deletion must not make final.
+	_, err = client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket:                  &unchangedBucket.Name,
+		VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	require.NoError(t, err)
+	_, err = client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: &unchangedBucket.Name})
+	require.Equal(t, "BucketNotEmpty", harness.GetErrorCode(err))
+	_, err = client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: &bucket.Name})
 	require.NoError(t, err)
 	_, err = client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucket.Name})
 	require.NoError(t, err)

@@ -41,7 +41,7 @@ func (c *Core) DescribeTiming(batch *CommitBatch) *arrivals.Timing {
 // listOverwrittenScopes returns the scopes in which the command can undo a change, or none if some are unknown.
 func (p *Proposal) listOverwrittenScopes() []arrivals.Scope {
 	scopes := arrivals.AppendOverwrittenScopes(nil, &p.command)
-	if len(scopes) == 0 || p.timing.BucketName == "" {
+	if (len(scopes) == 0 && p.command.CreateUpload == nil) || p.timing.BucketName == "" {
 		return scopes
 	}
 	return append(scopes, arrivals.ComputeDeletionScope(p.timing.BucketName))

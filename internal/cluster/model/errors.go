@@ -103,3 +103,8 @@ func ClassifyError(err error) *Error {
 	}
 	return &Error{Code: CodeOf(err), Message: err.Error()}
 }
+
+// NewBucketNotEmptyError returns the refusal to delete a bucket that has versions.
+func NewBucketNotEmptyError(bucketName string) error {
+	return Errorf(CodeBucketNotEmpty, "bucket %q still has objects, versions or delete markers", bucketName)
+}

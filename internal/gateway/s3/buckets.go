@@ -173,6 +173,15 @@ func (h *Handler) checkRepeatedCreation(r *request, requested *model.Bucket, loc
 }
 
 func (h *Handler) deleteBucket(r *request) error {
+	// The leader holds a proposed deletion against delayed writes to the bucket, even if the index refuses it.
+	page, err := h.queryObjects(r,
+		indexquery.ListObjectsQuery{Range: indexquery.ListRange{Bucket: r.bucket.ID, Limit: 1}, AllVersions: true})
+	if err != nil {
+		return err
+	}
+	if len(page.Objects) > 0 {
+		return model.NewBucketNotEmptyError(r.bucketName)
+	}
 	command := indexcmd.Command{DeleteBucket: new(r.bucket.ID), DeletedBucketName: r.bucketName}
 	if err := h.commitCommand(r, command); err != nil {
 		return err

@@ -46,6 +46,8 @@ type fakeCluster struct {
 	beforeCheck func()
 	// failManifests makes the second page of manifests fail.
 	failManifests bool
+	// completingUploads become manifests just before the unlinked blobs are listed.
+	completingUploads []indexquery.Manifest
 }
 
 func startFakeCluster(t *testing.T) *fakeCluster {
@@ -201,6 +203,7 @@ func (c *fakeCluster) answerQuery(query indexquery.Query) (result indexquery.Que
 			}
 		}
 	case query.UnlinkedBlobs != nil:
+		c.manifests, c.completingUploads = append(c.manifests, c.completingUploads...), nil
 		result.UnlinkedBlobs = &indexquery.UnlinkedBlobPage{}
 	case query.Partition != nil:
 		id := query.Partition.Partition

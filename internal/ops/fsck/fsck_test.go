@@ -149,3 +149,15 @@ func TestVersionIsLostOnlyIfNoNodeHasItsBlob(t *testing.T) {
 	}))
 	require.Equal(t, []string{"lost"}, keys)
 }
+
+func TestLostUploadThatIsCompletedDuringTheWalkIsFound(t *testing.T) {
+	c := startFakeCluster(t)
+	c.removeCopies(c.addObject("lost", 1)[0], 1, 2, 3)
+	c.manifests, c.completingUploads = nil, c.manifests
+	lostCount := 0
+	require.NoError(t, WalkLosses(t.Context(), c, func(int64) {}, func(losses Losses) error {
+		lostCount += len(losses.Versions) + len(losses.Uploads)
+		return nil
+	}))
+	require.Equal(t, 1, lostCount)
+}

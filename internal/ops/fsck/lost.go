@@ -72,7 +72,18 @@ type Losses struct {
 // Run it asks every node, because a restored map does not know where blobs have moved since the backup.
 func WalkLosses(ctx context.Context, index Index, onProgress func(objectCount int64), visit func(Losses) error) error {
 	a := &audit{index: index, nodes: newNodeClient(index.GetTransport())}
-	err := a.walkManifests(ctx, func(ctx context.Context, manifests []indexquery.Manifest) error {
+	// The uploads come first, because a completion turns one into a version.
+	var err error
+	for cursor, hasMore := []byte(nil), true; hasMore && err == nil; hasMore = len(cursor) > 0 {
+		var losses Losses
+		if losses, cursor, err = a.findLostUploads(ctx, cursor); err == nil && len(losses.Uploads) > 0 {
+			err = visit(losses)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return a.walkManifests(ctx, func(ctx context.Context, manifests []indexquery.Manifest) error {
 		losses, err := a.findLostVersions(ctx, manifests)
 		a.report.Objects += int64(len(manifests))
 		onProgress(a.report.Objects)
@@ -81,13 +92,6 @@ func WalkLosses(ctx context.Context, index Index, onProgress func(objectCount in
 		}
 		return visit(losses)
 	})
-	for cursor, hasMore := []byte(nil), true; hasMore && err == nil; hasMore = len(cursor) > 0 {
-		var losses Losses
-		if losses, cursor, err = a.findLostUploads(ctx, cursor); err == nil && len(losses.Uploads) > 0 {
-			err = visit(losses)
-		}
-	}
-	return err
 }
 
 func (a *audit) findLostVersions(ctx context.Context, manifests []indexquery.Manifest) (Losses, error) {

@@ -226,8 +226,7 @@ func (t *Transaction) deleteBucket(id model.BucketID) error {
 		return err
 	}
 	if t.hasVersions(id) {
-		return model.Errorf(model.CodeBucketNotEmpty,
-			"bucket %q still has objects, versions or delete markers", bucket.Name)
+		return model.NewBucketNotEmptyError(bucket.Name)
 	}
 	if err := t.checkUploadsUnchanged(uploadScope{bucket: id}); err != nil {
 		return err

@@ -22,7 +22,11 @@ func (t *Transaction) storeUpload(upload *rows.Upload) {
 }
 
 func (t *Transaction) createUpload(command *indexcmd.CreateUpload) (result indexcmd.CommandResult, err error) {
-	if _, err := t.FindBucket(command.Bucket); err != nil {
+	findBucket := t.FindBucket
+	if !command.Upload.IsInternal && t.Format >= model.Format4 {
+		findBucket = t.openBucket // The bucket may have replaced the one that a delayed request was sent to.
+	}
+	if _, err := findBucket(command.Bucket); err != nil {
 		return result, err
 	}
 	if err := validateKey(command.Upload.Key); err != nil {
