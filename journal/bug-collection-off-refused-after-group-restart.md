@@ -6,9 +6,12 @@
 
 **Cause.** [The earlier fix](bug-collection-off-needs-data-nodes.md) exempted it from the witness, but not from the check for a rollback.
 
-**Fix.** An operator's batch that only turns collection off skips that check, and confirms no term. It is right for a rolled-back log too.
-A command whose change is committed now succeeds even if it cannot print the settings afterwards, and says so.
+**Failed attempt.** An operator's batch that only turned collection off skipped that check, on the guess that it is right for any log.
+The next independent test disproved the guess. On rolled-back disks the entry counts as a client write, so a member no longer discarded its old index:
+it fenced two members that had returned to their newer disks, and `member history` showed both branches as equally new.
+Also, `collection off --json` printed nothing in that state. An outage is worse than a refusal, so the change was reverted.
 
-**Cost.** In that state the command first waits for the status to time out.
+**Still open.** If no metadata disk has been rolled back, run `member confirm` and then `collection off`.
+A fix must keep the request out of an unconfirmed log, for example by a flag of the data nodes.
 
-**Test.** `TestCollectionIsTurnedOffWhileTheRestartedGroupWaitsForDataNodes`.
+**Test.** `TestKnownBugCollectionOffIsRefusedWhileTheRestartedGroupWaits`, which also checks that workaround.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -25,10 +24,7 @@ func (c *adminFlags) updateSettings(ctx context.Context, update *indexcmd.Update
 		}
 	}
 	status, err := requestStatus(ctx, client)
-	if err != nil && update != nil {
-		fmt.Fprintf(os.Stderr, "The change is committed, but the settings cannot be shown: %v\n", err)
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	settings := status.Settings

@@ -83,7 +83,7 @@ func (b *responseBudget) admitObject(object **model.Object, resultErr **model.Er
 
 func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
 	n.group.ObserveWitness(request.Witness)
-	if err := n.rollbacks.confirmCommitTerm(ctx, request, n.group.GetStatus().Term); err != nil {
+	if err := n.rollbacks.confirmTerm(ctx, n.group.GetStatus().Term); err != nil {
 		return nil, err
 	}
 	_, indexTime := n.index.GetAppliedTime()
@@ -110,7 +110,7 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 	// A new leader takes proposals before it can tell whether its log holds the witness.
 	err = n.group.CheckWitness(request.Witness)
 	if err == nil {
-		err = n.rollbacks.confirmCommitTerm(ctx, request, n.group.GetStatus().Witness.Term)
+		err = n.rollbacks.confirmAppliedTerm(ctx)
 	}
 	if err == nil {
 		err = n.witnesses.awaitRound(ctx, request)

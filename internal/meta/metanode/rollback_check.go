@@ -2,7 +2,6 @@ package metanode
 
 import (
 	"context"
-	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -11,9 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"photostore/internal/base/codec"
 	"photostore/internal/base/wait"
-	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
@@ -40,7 +37,7 @@ const (
 //  3. An operator has chosen the log, by init, a restore, a resolution or MethodConfirmLog.
 //  4. Another member has confirmed that term.
 //
-// Until then the leader commits only `collection off`, so its map does not declare the silent data nodes down.
+// Until then the leader commits nothing, so its map does not declare the silent data nodes down.
 type rollbackCheck struct {
 	node      *node
 	transport *rpc.Client
@@ -110,21 +107,6 @@ func (c *rollbackCheck) confirmTerm(ctx context.Context, minTerm uint64) error {
 	}
 	c.storeConfirmation(applied, false)
 	return nil
-}
-
-// confirmCommitTerm is confirmTerm, except for `collection off`. That is right for any log, and must be possible
-// before the data nodes start and delete.
-func (c *rollbackCheck) confirmCommitTerm(ctx context.Context, request *wire.CommitRequest, minTerm uint64) error {
-	if request.Operator != "" && isCollectionOff(request.Batch) {
-		return c.node.checkIndexesAgree()
-	}
-	return c.confirmTerm(ctx, minTerm)
-}
-
-func isCollectionOff(proposal []byte) bool {
-	var batch indexcmd.Batch
-	return codec.Unmarshal(proposal, &batch) == nil && len(batch.Commands) == 1 &&
-		reflect.DeepEqual(batch.Commands[0].UpdateSettings, &indexcmd.UpdateSettings{CollectionEnabled: new(false)})
 }
 
 func (c *rollbackCheck) storeConfirmation(applied model.Witness, reliesOnWitnesses bool) {
