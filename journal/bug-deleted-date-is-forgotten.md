@@ -9,10 +9,9 @@
 
 **Cause.** A row of `TableHiddenDate` had one date for all its keys, which any later delete replaced, even by an earlier date. It was compared only for equality.
 
-**Fix.** The row keeps the highest date of each key until the members' time has passed it. A new version is not dated before it, so only equality remains to be marked.
+**Fix.** The row keeps the highest date of each key until the members' time has passed it.
 
-**Cost.** A delete no longer resets a date that a fast gateway put in the future. While the table has such a date, each write reads one more row.
+**Failed attempt.** A new version was not dated before the deleted one. The next independent test showed that the recovery tools take that future date for the time of the write:
+`undo` hid a live object, and `check-erased` passed too early. That part was reverted.
 
-**Limit.** A row holds 16 keys, and there are 262,144 rows. An evicted date still marks an equal one, but raises no timestamp, because it would do so for unrelated keys too.
-
-**Tests.** `TestRemovalOfAnOlderVersionKeepsTheHiddenDate`, `TestNewObjectIsNotDatedBeforeADeletedOne`.
+**Tests.** `TestRemovalOfAnOlderVersionKeepsTheHiddenDate`, `TestNewObjectDoesNotInheritTheDateOfADeletedOne`.

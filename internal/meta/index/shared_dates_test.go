@@ -43,13 +43,11 @@ func TestRemovalOfAnOlderVersionKeepsTheHiddenDate(t *testing.T) {
 	require.True(t, f.resolveObject("photos", "photo", model.LatestVersion).SharesDate)
 }
 
-func TestNewObjectIsNotDatedBeforeADeletedOne(t *testing.T) {
+func TestNewObjectDoesNotInheritTheDateOfADeletedOne(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
-	deletedDate := f.commitWithClockOffset(time.Hour, f.buildPut(bucket, "photo"))
+	f.commitWithClockOffset(time.Hour, f.buildPut(bucket, "photo"))
 	f.requireCommit(buildDelete(bucket, "photo", model.LatestVersion))
-	require.Equal(t, deletedDate.Unix(), f.commitWithClockOffset(0, f.buildPut(bucket, "photo")).Unix())
-	require.True(t, f.resolveObject("photos", "photo", model.LatestVersion).SharesDate)
-	require.Equal(t, f.now.Unix(), f.commitWithClockOffset(0, f.buildPut(bucket, "other")).Unix())
+	require.Equal(t, f.now.Unix(), f.commitWithClockOffset(0, f.buildPut(bucket, "photo")).Unix())
 }

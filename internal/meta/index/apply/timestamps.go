@@ -28,8 +28,8 @@ func (t *Transaction) selectTimestamp(clientTime int64) int64 {
 	return clientTime
 }
 
-// selectVersionTime returns the timestamp of a new version of key, which is not before that of its predecessor,
-// or the date of a deleted one. It also advances VersionTime.
+// selectVersionTime returns the timestamp of a new version of key, which is not before that of its predecessor.
+// It also advances VersionTime.
 //
 // Conditional reads compare whole seconds, so a version that follows one from a faster clock gets a later
 // second. That happens only once in each second of the uptime, or a hot key's time would outrun the clocks.
@@ -42,15 +42,11 @@ func (t *Transaction) selectVersionTime(key keyState) int64 {
 	if previous == nil && t.batch.clientTime < t.MaxMarkerTime {
 		previous = t.findKeyVersion(key, model.LatestVersion)
 	}
-	minTime := t.batch.time
-	if minTime < t.MaxHiddenDate*millisecondsPerSecond {
-		minTime = max(minTime, t.ReadHiddenDate(key.ObjectKey).GetDate(key.ObjectKey)*millisecondsPerSecond)
-	}
 	switch {
 	case previous == nil || previous.ModifiedAt <= t.batch.clientTime:
-		return minTime
+		return t.batch.time
 	case previous.WrittenIndex < t.UptimeSecondIndex:
-		return max(minTime, (previous.ModifiedAt/millisecondsPerSecond+1)*millisecondsPerSecond)
+		return max(t.batch.time, (previous.ModifiedAt/millisecondsPerSecond+1)*millisecondsPerSecond)
 	}
-	return max(minTime, previous.ModifiedAt)
+	return max(t.batch.time, previous.ModifiedAt)
 }
