@@ -24,6 +24,9 @@ func (u *undoer) readRestoreTime(ctx context.Context) (time.Time, error) {
 	if endedAt := current.Settings.RestoreEndedAt; endedAt != 0 {
 		finishedAt = min(finishedAt, endedAt)
 	}
+	if finishedAt <= current.Settings.Format4UpgradedAt {
+		finishedAt = 0 // The upgrade sets RestoreEndedAt to its own time, however old the restore is.
+	}
 	// A lineage is the time of its restore by the clock of one member, which may be slow.
 	restoredAt := max(int64(state.Lineage), finishedAt)
 	for _, point := range slices.Backward(result.Restores.Points) {

@@ -12,22 +12,34 @@ import (
 )
 
 // slowRestoreIndex has a lineage whose time precedes that of its backup.
-type slowRestoreIndex struct{ Index }
+type slowRestoreIndex struct {
+	Index
+	settings model.Settings
+}
 
-func (slowRestoreIndex) QueryAll(
+func (i slowRestoreIndex) QueryAll(
 	context.Context, []indexquery.Query,
 ) ([]indexquery.QueryResult, indexquery.State, error) {
 	return []indexquery.QueryResult{{
 		Restores: &indexquery.RestoreHistory{Points: []indexquery.RestorePoint{{Time: 2000}}},
-		Settings: &model.Settings{CollectionResumedAt: 3000, RestoreEndedAt: 4000},
+		Settings: &i.settings,
 	}}, indexquery.State{Lineage: 1000}, nil
 }
 
 func TestRestoreTimeIgnoresASlowClockOfTheRestoringMember(t *testing.T) {
+	index := slowRestoreIndex{settings: model.Settings{CollectionResumedAt: 3000, RestoreEndedAt: 4000}}
 	for targetTime, isLost := range map[int64]bool{1500: false, 2500: true, 3500: false} {
-		u := undoer{Options: Options{Time: time.UnixMilli(targetTime)}, index: slowRestoreIndex{}}
+		u := undoer{Options: Options{Time: time.UnixMilli(targetTime)}, index: index}
 		restoredAt, err := u.readRestoreTime(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, isLost, !restoredAt.IsZero(), "targetTime=%d", targetTime)
 	}
+}
+
+func TestUpgradeIsNotTakenForTheEndOfAnEarlierRestore(t *testing.T) {
+	settings := model.Settings{RestoreEndedAt: 8000, Format4UpgradedAt: 8000, CollectionResumedAt: 9000}
+	u := undoer{Options: Options{Time: time.UnixMilli(7000)}, index: slowRestoreIndex{settings: settings}}
+	restoredAt, err := u.readRestoreTime(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, restoredAt)
 }
