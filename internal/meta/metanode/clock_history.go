@@ -58,16 +58,6 @@ func (h *clockHistory) estimateOffset(now time.Time, addresses ...string) time.D
 	return time.Duration(clock.earliest-now.UnixMilli()) * time.Millisecond
 }
 
-// estimateLatestOffset returns groupClock.latest for the known clocks among addresses, minus now.
-// The index dates backups by that bound. It is zero without a majority.
-func (h *clockHistory) estimateLatestOffset(now time.Time, addresses ...string) time.Duration {
-	clock := newGroupClock(now, h.estimateReadings(now, addresses...), len(addresses))
-	if clock == nil {
-		return 0
-	}
-	return time.Duration(clock.latest-now.UnixMilli()) * time.Millisecond
-}
-
 // readMemberTime returns the time by which the index has dated the reports of mirrors.
 func (n *node) readMemberTime() time.Time {
 	now := time.Now()

@@ -92,12 +92,17 @@ func (n *node) assessStop(
 }
 
 // GetView implements controller.Cluster.
-func (n *node) GetView() controller.View {
+func (n *leaderTerm) GetView() controller.View {
 	return controller.View{
 		State: n.addGroupStatus(n.index.GetState()), Map: n.index.GetMap(), Settings: n.index.GetSettings(),
-		ReadUsage:   n.index.ListDigests,
-		ClockOffset: n.clocks.estimateLatestOffset(time.Now(), n.group.GetStatus().Members...),
+		ReadUsage: n.index.ListDigests, ClockOffset: n.readLatestOffset(),
 	}
+}
+
+// readLatestOffset returns groupClock.latest, by which the index dates backups, minus this node's time.
+func (n *leaderTerm) readLatestOffset() time.Duration {
+	_, latest, _ := n.readWallTime()
+	return time.Until(latest)
 }
 
 // ProposeChange implements controller.Cluster.

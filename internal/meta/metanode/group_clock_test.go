@@ -79,9 +79,14 @@ func TestClockOffsetFollowsTheSlowerOfTwoRunningMembers(t *testing.T) {
 	history.samples.Store("stopped", clockSample{now.Add(-time.Minute).UnixMilli(), now.Add(-time.Minute)})
 	require.Equal(t, -time.Hour, history.estimateOffset(now, "slow", "correct", "stopped"))
 	require.Equal(t, -time.Hour, history.estimateOffset(now, "slow", "correct"))
-	require.Zero(t, history.estimateLatestOffset(now, "slow", "correct", "stopped"))
-	history.samples.Store("fast", clockSample{now.Add(time.Hour).UnixMilli(), now})
-	require.Zero(t, history.estimateLatestOffset(now, "fast", "correct", "stopped"))
+}
+
+// The data hosts can lower groupClock.latest, so it cannot be derived from the members' readings again.
+func TestBackupAgeIsMeasuredByTheUpperBoundOfTheTermsClock(t *testing.T) {
+	now := time.Now()
+	var term leaderTerm
+	term.clock.Store(&groupClock{now, now.Add(-time.Hour).UnixMilli(), now.Add(time.Hour).UnixMilli()})
+	require.Equal(t, time.Hour, term.readLatestOffset().Round(time.Minute))
 }
 
 // The leader has no third reading, because the group has two voters, or the third stopped before the leader started.
