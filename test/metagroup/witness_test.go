@@ -116,6 +116,35 @@ func TestRolledBackGroupRefusesWhileAllWitnessesAreDown(t *testing.T) {
 	waitForHistories(t, cluster, "fenced", 1)
 }
 
+// The gateway keeps the witness of the empty entry with which the rolled-back member began its unconfirmed term.
+func TestKnownBugWitnessOfAnUnconfirmedTermFencesTheNewerDisk(t *testing.T) {
+	cluster := startForkCluster(t, 1)
+	bucket := cluster.CreateBucket("photos")
+	oldDisk := copyRunningDisk(cluster, "meta-1")
+	bucket.PutRandomObject("photo", 100)
+	cluster.KillAll()
+	newerDisk := cluster.SnapshotDisk("meta-1")
+	cluster.RollBackDisk("meta-1", oldDisk)
+	cluster.Start("meta-1", "gateway-1")
+	waitForRollbackCheck(t, cluster, "data-1, data-2, data-3")
+	requireUnavailable(t, bucket, "photo")
+	cluster.Start(cluster.ListNames(harness.RoleData)...)
+	waitForHistories(t, cluster, "fenced", 1)
+
+	cluster.RollBackDisk("meta-1", newerDisk)
+	cluster.Start("meta-1")
+	var violation error
+	harness.WaitUntil(t, func() error {
+		if strings.Contains(cluster.TryRun("member", "history", "--json").Stdout, `"fenced"`) {
+			violation = errors.New("the member is fenced on its newer disk, although the old one took no write")
+			return nil
+		}
+		_, err := bucket.GetObject(t.Context(), "photo")
+		return err
+	})
+	knownbug.ExpectFailure(t, violation)
+}
+
 func TestRestartedGroupServesReadsFromOneOfThreeDataNodes(t *testing.T) {
 	cluster := startForkCluster(t, 3)
 	bucket := cluster.CreateBucket("photos")
