@@ -256,17 +256,23 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A restore loses the deletes and other changes that follow the backup (open)](bug-changes-after-the-backup.md)
 - [`check-erased` passed after a restore while old versions were readable](bug-check-erased-after-restore.md)
 - [`check-erased` ignored replaced disks](bug-check-erased-ignores-replaced-disks.md)
+- [`check-erased` missed an overwritten version that was copied back after `open`](bug-check-erased-misses-late-copy-back.md)
+- [`check-erased` missed the blobs of an interrupted PUT](bug-check-erased-misses-unfinished-put.md)
+- [`check-erased` missed a disk that joined after the backup](bug-check-erased-misses-unknown-disk.md)
 - [`check-erased` skipped an archive behind a symbolic link](bug-check-erased-skips-linked-archive.md)
 - [`check-stop` allowed stopping the last source](bug-check-stop-allowed-last-source.md)
 - [After a kill during its start, a member called its intact index corrupt](bug-checkpoint-without-manifest.md)
 - [Skew between gateways made an overwritten upload current after a restore](bug-clock-skew-reorders-uploads.md)
 - [A brief backward clock step stopped a sole member's lifecycle rules](bug-clock-step-delays-lifecycle.md)
+- [A lifecycle rule aborted uploads in a closed cluster](bug-closed-cluster-aborts-uploads-by-rule.md)
 - [A PUT that got 412 replaced the object after a restore](bug-collected-failure-record.md)
 - [`collection off` failed while all data nodes were down](bug-collection-off-needs-data-nodes.md)
+- [`collection off` failed while a restarted group waited for its data nodes](bug-collection-off-refused-after-group-restart.md)
 - [A commit was acknowledged although no data node had stored its witness](bug-commit-acknowledged-without-witness.md)
 - [A completion after a restore was acknowledged without its bytes](bug-completion-with-collected-part.md)
 - [Two runs of finish-restore duplicated versions](bug-concurrent-salvage.md)
 - [Acknowledged conditional uploads were not copied back](bug-conditional-upload-not-copied-back.md)
+- [Writes behind nginx deadlocked at the connection limit](bug-confirmations-deadlock-at-connection-limit.md)
 - [A hung console showed an old outage, with a new time](bug-console-shows-old-outage.md)
 - [A continued restore took the kind of the restore that continued it](bug-continued-restore-loses-its-kind.md)
 - [Fifteen contradictions in the manual](bug-contradictions-in-the-manual.md)
@@ -291,6 +297,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Members kept answering when no majority agreed on a checksum](bug-disputed-checksum.md)
 - [One key's XML bodies got those of other keys refused](bug-document-pool-without-shares.md)
 - [The gate refused requests of a backlog that was draining](bug-draining-backlog-refused.md)
+- [A draining gateway committed an upload that nginx had held](bug-draining-gateway-skips-confirmation.md)
 - [drop-lost took a replaced disk for an empty one](bug-drop-lost-ignores-replaced-disks.md)
 - [finish-restore dropped the objects of nodes that restarted](bug-drop-without-an-answer.md)
 - [A late disk lost the objects that were written after the restore](bug-dropped-upload-of-the-new-lineage.md)
@@ -308,6 +315,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [While a member was down, one fast member dated every upload in the future](bug-fast-member-dates-uploads.md)
 - [A backup from before the first upload lacked the first data key](bug-first-data-key-newer-than-backup.md)
 - [The test of returned space depended on the scheduler](bug-flaky-space-test.md)
+- [A flipped bit in `.flash-directories` let `check-erased` pass](bug-flipped-bit-in-flash-list.md)
 - [A forged request could use another key's queue](bug-forged-request-in-another-queue.md)
 - [A form's field with outer whitespace never compared equal to its mirrored copy](bug-form-field-outer-whitespace.md)
 - [The duplicate of a hedged write revived a deleted object of release 0.1.0](bug-format-1-duplicate-revives-object.md)
@@ -332,6 +340,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [One hung disk failed commits if it was alone in the second rack](bug-hung-rack-fails-commits.md)
 - [A snapshot transfer from a member with a hung disk never ended](bug-hung-snapshot-source.md)
 - [A part that was sent twice failed the completion](bug-identical-part-fails-completion.md)
+- [The first write on an idle TLS connection got a needless 503](bug-idle-tls-connection-gets-503.md)
 - [Operations ignored conditions, ranges and checksums](bug-ignored-conditions-and-ranges.md)
 - [An unanswered PUT whose condition had never held replaced the object](bug-impossible-condition-copied-back.md)
 - [An upload stayed `incomplete` after its late disks had returned](bug-incomplete-after-late-disks.md)
@@ -345,6 +354,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Restoring an older and then a newer backup destroyed a multipart object](bug-later-backup-drops-salvaged-copies.md)
 - [A leader's wrong clock misreported the backup's age](bug-leader-clock-misreports-backup-age.md)
 - [A learner blocked the replacement of a corrupt index, and stopped uploads](bug-learner-blocks-the-group.md)
+- [A learner counted toward the majority that rules out a rollback](bug-learner-confirms-a-term.md)
 - [A client's edit widened a lifecycle rule to the whole bucket](bug-lifecycle-filter-without-and.md)
 - [Limits of the signature protocols](bug-limits-of-signatures.md)
 - [A link that queued without loss was not bounded](bug-link-queues-without-loss.md)
@@ -353,6 +363,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A failed sync on a metadata node could lose its error text](bug-lost-sync-error.md)
 - [Damage to one member's older write-ahead log made the data nodes delete acknowledged objects](bug-lost-write-ahead-log.md)
 - [A power loss turned the check of the manifest off](bug-manifest-size-lost-at-power-loss.md)
+- [A walk of all manifests missed a version that became current](bug-manifest-walk-misses-a-promoted-version.md)
 - [A slow fetch of the placement map was repeated without end](bug-map-fetch-repeated-without-end.md)
 - [Delete markers displaced the versions that a lifecycle rule retains](bug-markers-count-as-retained-versions.md)
 - [`member add` called a data node "too old"](bug-member-add-of-data-node.md)
@@ -416,6 +427,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A new leader allowed uploads for a moment although a metadata disk was full](bug-new-leader-ignores-full-disk.md)
 - [nginx announced keep-alive after an early refusal](bug-nginx-false-keep-alive.md)
 - [An upload that its client had abandoned undid later writes behind nginx](bug-nginx-hides-close.md)
+- [Writes left nginx's ports in TIME_WAIT](bug-nginx-keeps-time-wait.md)
 - [nginx logged usable presigned URLs](bug-nginx-logs-signatures.md)
 - [nginx sent an applied write to a second gateway](bug-nginx-resends-writes.md)
 - [nginx refused a small upload in small chunks](bug-nginx-small-chunks.md)
@@ -435,6 +447,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The preview of a restore ignored the end of a stale backup's log](bug-preview-ignores-log-tail.md)
 - [A read-only disk never registered](bug-read-only-disk-never-registered.md)
 - [A bucket that an earlier restore had recreated got a deleted key back](bug-recreated-bucket-revives-deleted-key.md)
+- [A PUT in progress commits under the former key after `reencrypt`](bug-reencrypt-misses-put-in-progress.md)
 - [`data-key reencrypt` left an object under the former key](bug-reencrypt-skips-replaced-version.md)
 - [After a re-encryption, a second restore made an overwritten version current](bug-reencrypted-copy-returns-twice.md)
 - [A re-encrypted upload returned as two versions](bug-reencrypted-upload-twice.md)
@@ -466,6 +479,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A restore gave a version the bytes of another upload with the same MD5 digest](bug-restore-confuses-equal-md5.md)
 - [After the restore of a first backup, check-erased did not ask for the backups](bug-restore-forgets-its-backup.md)
 - [`finish-restore` was slow for a key with thousands of uploads](bug-restore-is-slow-for-a-hot-key.md)
+- [`finish-restore` failed if the backup was taken while a metadata disk was full](bug-restore-keeps-index-full.md)
 - [`restore --until` listed an object as without bytes that `finish-restore` repaired](bug-restore-lists-repairable-object.md)
 - [A restore loses a copy of an object onto itself](bug-restore-loses-copy-onto-itself.md)
 - [A restore lost the empty objects that followed the backup](bug-restore-loses-empty-objects.md)
@@ -493,8 +507,10 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A refused second start made the running member discard its index](bug-second-start-removes-checkpoints.md)
 - [A copy onto itself differed from the manual](bug-self-copy-answers.md)
 - [A copy onto itself evaded a key's restrictions](bug-self-copy-evades-restrictions.md)
+- [A large copy onto itself outlasted the client's read timeout](bug-self-copy-outlasts-read-timeout.md)
 - [A proxy that removed a signed `Expect` header caused 403](bug-signed-expect-header.md)
 - [Two tests of slow clients failed on a machine that had carried much loopback traffic](bug-slow-client-tests-depend-on-kernel-cache.md)
+- [With one slow clock and one member down, a new backup was 20 hours old](bug-slow-clock-and-stopped-member-misreport-ages.md)
 - [A learner with a slow disk was never promoted under steady writes](bug-slow-learner.md)
 - [With one slow voter, no leader was elected](bug-slow-voter-prevents-election.md)
 - [Slow data disks made every write fail](bug-slow-witness-discarded.md)
@@ -534,6 +550,8 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`undo` took a delete that was repeated after a restore for a new one](bug-undo-repeated-delete.md)
 - [A repeated `undo` added its versions again after a re-encryption](bug-undo-rerun-after-reencryption.md)
 - [The rerun of an interrupted `undo` printed a time that did not reverse it](bug-undo-reversal-time.md)
+- [After a restore, an undo made a deleted version current](bug-undo-reverts-past-lost-delete.md)
+- [A slow clock at a restore let an undo revive a deleted object](bug-undo-slow-clock-at-restore.md)
 - [Unknown access key IDs fetched a bucket's whole record](bug-unknown-keys-fetch-bucket.md)
 - [SAFE counts damage that nobody has noticed](bug-unnoticed-damage-counts.md)
 - [A node that accepted no connection counted as a copy](bug-unreachable-node-counted-as-copy.md)
@@ -546,6 +564,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [An acknowledged If-Match PUT stayed behind, also with --keys](bug-update-after-a-return-stays.md)
 - [An upgrade stalled a running archive of the older release](bug-upgrade-stalls-archive.md)
 - [An upload that was dropped twice in one restore was salvaged only once](bug-upload-dropped-twice.md)
+- [The expiry of a completed upload left its key in the Raft log](bug-upload-expiry-logs-an-erased-key.md)
 - [`member verify` passed a member whose files it had not read](bug-verification-that-did-not-run.md)
 - [`member verify` never ended if all indexes differed](bug-verify-waits-without-majority.md)
 - [A user's text became a further field of a Version 2 URL](bug-version-2-field-injection.md)

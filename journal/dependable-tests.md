@@ -61,3 +61,9 @@ outlasted the test's wait of one minute. A rebuild pauses for four times the dur
 That run left no stack trace. With three such tests on one core, steps took up to 2.7 s instead of 0.1 s, and four such steps with their pauses take 54 s.
 
 The first change removed the limit of one minute, which a review found weaker than the test before it. The limit is back, and a pause now lasts at most 2 s.
+
+## A wait for a compaction depended on the load
+
+`TestListingRemovesTheTombstonesThatItMeets` outlasted its minute once, under the race detector at a load average of 100 to 220 on 32 cores. The first guess was a compaction that
+leaves too few tombstones to start another, but 335 traced runs all ended with none. On a third of a core, the first compaction took 13 s. The test no longer runs beside the
+package's other tests. Its limit is unchanged.

@@ -38,8 +38,8 @@ func (f *fixture) countTombstones(bucket model.BucketID, isListing bool) (tombst
 	return tombstoneCount
 }
 
+// This test is not parallel, because the other tests can starve its compaction under the race detector.
 func TestListingRemovesTheTombstonesThatItMeets(t *testing.T) {
-	t.Parallel()
 	const deletedCount = maxStepsPerSpan + 1
 	f, bucket := newTombstoneFixture(t, deletedCount)
 	f.compactionSampler.isRunning = true // No sample is checked.
