@@ -17,7 +17,7 @@ type checkMigrationCommand struct {
 	Target       string `arg:"" placeholder:"REMOTE:BUCKET[/DIRECTORY]" help:"Its copy."`
 	Dir          string `required:"" type:"path" help:"Directory that remembers the equal objects, so that a later run reads only the changed ones."`
 	Concurrency  int    `default:"64" help:"Objects that are compared at once."`
-	UnlistedKeys string `type:"existingfile" placeholder:"FILE" help:"File with a line for each key that MinIO does not list. Required if either store is MinIO."`
+	UnlistedKeys string `type:"existingfile" placeholder:"FILE" help:"File with a line for each key that MinIO does not list. Required unless each store is Amazon S3 or photostore."`
 	outputFlags
 }
 
@@ -36,7 +36,8 @@ func (c *checkMigrationCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%d keys differ between %s and %s", report.DifferentCount, c.Source, c.Target)
 	}
 	if err == nil && report.MayOmitKeys {
-		return incompleteAuditError{errors.New("MinIO does not list a key such as photo/thumbnail while the object " +
+		return incompleteAuditError{errors.New("a store is not known to be Amazon S3 or photostore, and " +
+			"MinIO does not list a key such as photo/thumbnail while the object " +
 			"photo exists; give --unlisted-keys with a file of those keys, which is empty if no key has that form")}
 	}
 	return err

@@ -24,8 +24,8 @@ func (c *checker) compareACLs(ctx context.Context, key string) (reason string, e
 	}
 	for _, grant := range targetGrants {
 		isGranted := slices.Contains(sourceGrants, grant)
-		if !isGranted && grant == "READ to AllUsers" {
-			if isGranted, err = c.isPublishedByPolicy(ctx, key); err != nil {
+		if grant == "READ to AllUsers" {
+			if isGranted, err = c.isPublicAtSource(ctx, key, isGranted); err != nil {
 				return "", err
 			}
 		}
@@ -36,7 +36,7 @@ func (c *checker) compareACLs(ctx context.Context, key string) (reason string, e
 	return "", nil
 }
 
-// isPubliclyReadable detects a bucket policy that has taken the place of a public ACL.
+// isPubliclyReadable detects a bucket policy that replaces or overrides a public ACL.
 func (r *Remote) isPubliclyReadable(ctx context.Context, key string) (bool, error) {
 	_, err := r.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &r.bucket, Key: new(r.prefix + key)},
 		func(settings *s3.Options) { settings.Credentials = nil })

@@ -40,7 +40,7 @@ type Report struct {
 	DifferentCount int64 `json:"different"`
 	// SkippedCount counts the empty objects with a key that ends in a slash, which rclone does not copy.
 	SkippedCount int64 `json:"skipped"`
-	// MayOmitKeys means that a remote is MinIO, which does not list p/q while p exists, and UnlistedKeys is nil.
+	// MayOmitKeys means that a remote may be MinIO, which does not list p/q while p exists, and UnlistedKeys is nil.
 	MayOmitKeys bool `json:"may_omit_keys,omitempty"`
 }
 
@@ -85,8 +85,9 @@ func (c *checker) walkKeys(ctx context.Context, visit func(source, target *entry
 		source, sourceErr := sources.peekEntry(ctx)
 		target, targetErr := targets.peekEntry(ctx)
 		if err := cmp.Or(sourceErr, targetErr); err != nil || (source == nil && target == nil) {
+			isComplete := c.UnlistedKeys != nil || sources.hasEveryKey(ctx) && targets.hasEveryKey(ctx)
 			c.mutex.Lock()
-			c.report.MayOmitKeys = c.UnlistedKeys == nil && (sources.isMinIO || targets.isMinIO)
+			c.report.MayOmitKeys = !isComplete
 			c.mutex.Unlock()
 			return err
 		}

@@ -43,6 +43,7 @@ func mayMatch(patterns []wildcardPattern, value string) bool {
 }
 
 type policyStatement struct {
+	Effect           string
 	Action, Resource oneOrMany[wildcardPattern]
 	Condition        map[string]map[string]any
 }
@@ -75,14 +76,27 @@ func (r *Remote) readPolicy(ctx context.Context) ([]policyStatement, error) {
 	return document.Statement, nil
 }
 
-// isPublishedByPolicy trusts an unsigned request from this host only if the source's policy treats all clients alike.
-func (c *checker) isPublishedByPolicy(ctx context.Context, key string) (bool, error) {
+// isPublicAtSource trusts an unsigned request from this host only if the source's policy treats all clients alike.
+func (c *checker) isPublicAtSource(ctx context.Context, key string, hasPublicACL bool) (bool, error) {
 	statements, err := c.readSourcePolicy()
-	resource := "arn:aws:s3:::" + c.Source.bucket + "/" + c.Source.prefix + key
-	if len(statements) == 0 || slices.ContainsFunc(statements, func(s policyStatement) bool {
-		return s.dependsOnClient() && mayMatch(s.Action, "s3:GetObject") && mayMatch(s.Resource, resource)
-	}) {
+	if err != nil {
 		return false, err
+	}
+	resource := "arn:aws:s3:::" + c.Source.bucket + "/" + c.Source.prefix + key
+	dependsOnPolicy := !hasPublicACL && len(statements) > 0
+	for _, s := range statements {
+		// In MinIO, s3:GetObjectVersion includes s3:GetObject.
+		coversRead := mayMatch(s.Action, "s3:GetObject") || mayMatch(s.Action, "s3:GetObjectVersion")
+		if hasPublicACL && s.Effect == "Allow" || !coversRead || !mayMatch(s.Resource, resource) {
+			continue
+		}
+		if s.dependsOnClient() {
+			return false, nil
+		}
+		dependsOnPolicy = true
+	}
+	if !dependsOnPolicy {
+		return hasPublicACL, nil
 	}
 	return c.Source.isPubliclyReadable(ctx, key)
 }

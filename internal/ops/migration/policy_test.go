@@ -9,7 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// openMockRemote lists only the empty object "photo", and serves every key without a signature.
+const unconditionalDenyPolicy = `{"Statement": {"Effect": "Deny"}}`
+
+// openMockRemote lists only the empty object "photo", and serves every key. It requires a signature only with
+// unconditionalDenyPolicy.
 func openMockRemote(t *testing.T, serverName, grants, policy string) *Remote {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Server", serverName)
@@ -20,6 +23,8 @@ func openMockRemote(t *testing.T, serverName, grants, policy string) *Remote {
 			fmt.Fprintf(writer, "<Result><AccessControlList>%s</AccessControlList></Result>", grants)
 		case query.Has("policy"):
 			fmt.Fprint(writer, policy)
+		case policy == unconditionalDenyPolicy && request.Header.Get("Authorization") == "":
+			writer.WriteHeader(http.StatusForbidden)
 		}
 	}))
 	t.Cleanup(server.Close)
@@ -59,4 +64,37 @@ func TestCheckOfMinIONeedsItsUnlistedKeys(t *testing.T) {
 	require.Equal(t, Report{EqualCount: 1, MayOmitKeys: true}, runMockCheck(t, options))
 	options.UnlistedKeys = map[string]bool{"photo": true, "photo/thumbnail": true}
 	require.Equal(t, Report{EqualCount: 2}, runMockCheck(t, options))
+}
+
+func TestDenyPolicyOverridesAPublicACL(t *testing.T) {
+	const grant = "<Grant><Grantee><URI>global/AllUsers</URI></Grantee><Permission>READ</Permission></Grant>"
+	const addressCondition = `"Condition": {"NotIpAddress": {"aws:SourceIp": "127.0.0.1/32"}}`
+	target := openMockRemote(t, "", grant, "")
+	for fields, expectedCount := range map[string]int64{
+		`"Effect": "Deny", ` + addressCondition:                                   1,
+		`"Effect": "Allow", ` + addressCondition:                                  0,
+		`"Effect": "Deny", "Action": "s3:PutObject", ` + addressCondition:         0,
+		`"Effect": "Deny", "Condition": {"Bool": {"aws:SecureTransport": false}}`: 0,
+	} {
+		source := openMockRemote(t, "", grant, `{"Statement": {`+fields+`}}`)
+		require.Equal(t, expectedCount, runMockCheck(t, Options{Source: source, Target: target}).DifferentCount, fields)
+	}
+	source := openMockRemote(t, "", grant, unconditionalDenyPolicy)
+	require.EqualValues(t, 1, runMockCheck(t, Options{Source: source, Target: target}).DifferentCount)
+}
+
+func TestCheckOfAnUnknownStoreNeedsItsUnlistedKeys(t *testing.T) {
+	target := openMockRemote(t, "AmazonS3", "", "")
+	for serverName, expected := range map[string]bool{"nginx": true, "": true, "AmazonS3": false} {
+		report := runMockCheck(t, Options{Source: openMockRemote(t, serverName, "", ""), Target: target})
+		require.Equal(t, expected, report.MayOmitKeys, serverName)
+	}
+}
+
+func TestConditionOnGetObjectVersionDoesNotCountAsPublic(t *testing.T) {
+	source := openMockRemote(t, "", "",
+		`{"Statement": {"Action": "s3:GetObjectVersion", "Condition": {"IpAddress": {"aws:SourceIp": "127.0.0.1"}}}}`)
+	target := openMockRemote(t, "",
+		"<Grant><Grantee><URI>global/AllUsers</URI></Grantee><Permission>READ</Permission></Grant>", "")
+	require.EqualValues(t, 1, runMockCheck(t, Options{Source: source, Target: target}).DifferentCount)
 }

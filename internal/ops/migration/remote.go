@@ -79,7 +79,7 @@ type listing struct {
 	remote  *Remote
 	pages   *s3.ListObjectsV2Paginator
 	entries []entry
-	isMinIO bool
+	isAWS   bool
 }
 
 func (r *Remote) openListing() *listing {
@@ -98,7 +98,7 @@ func (l *listing) peekEntry(ctx context.Context) (*entry, error) {
 			return nil, fmt.Errorf("list %s: %w", l.remote.path, err)
 		}
 		server := awsmiddleware.GetRawResponse(page.ResultMetadata).(*smithyhttp.Response).Header.Get("Server")
-		l.isMinIO = strings.HasPrefix(server, "MinIO")
+		l.isAWS = server == "AmazonS3"
 		for _, object := range page.Contents {
 			key := aws.ToString(object.Key)
 			if page.EncodingType == types.EncodingTypeUrl {

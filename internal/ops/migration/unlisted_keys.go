@@ -7,8 +7,22 @@ import (
 	"net/http"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"photostore/internal/cluster/model"
 )
+
+// hasEveryKey is true only for Amazon S3 and photostore. Any other store may be MinIO behind a proxy.
+func (l *listing) hasEveryKey(ctx context.Context) bool {
+	if l.isAWS {
+		return true
+	}
+	output, err := l.remote.client.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &l.remote.bucket})
+	return err == nil &&
+		awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header.Get(model.LineageHeader) != ""
+}
 
 // checkUnlistedKey compares a key of Options.UnlistedKeys.
 func (c *checker) checkUnlistedKey(ctx context.Context, key string) error {
