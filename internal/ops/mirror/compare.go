@@ -105,7 +105,7 @@ func (d *destination) confirmAbsence(ctx context.Context, target location) error
 	return fmt.Errorf("confirm the 404 of HeadObject: %w", err)
 }
 
-// compareObject compares the bodies only by their ETags.
+// compareObject compares the bodies only by their ETags, and not at all if object needsSplit.
 func (d *destination) compareObject(
 	ctx context.Context, target location, object *model.Object,
 ) (found difference, copied copyState, err error) {
@@ -115,7 +115,7 @@ func (d *destination) compareObject(
 	}
 	copied.modifiedAt, _ = http.ParseTime(header.Get("Last-Modified"))
 	copied.hasExpiry = header.Get("X-Amz-Expiration") != ""
-	if strings.Trim(header.Get("ETag"), `"`) != object.FormatETag() ||
+	if strings.Trim(header.Get("ETag"), `"`) != object.FormatETag() && !d.needsSplit(object) ||
 		!maps.Equal(normalizeHeader(header), normalizeHeader(buildHeader(object))) {
 		return difference{inContent: true}, copied, nil
 	}

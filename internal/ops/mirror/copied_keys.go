@@ -15,7 +15,7 @@ func (s *keySync) recordCopy(u *update) {
 	case !strings.Contains(s.name.Key, "/"):
 	case !s.existsAtSource:
 		u.deleteRow(s.name.encodeRowKey(rowCopied))
-	case s.destination.isMinIO.Load():
+	case u.queue.state.Buckets[s.name.Bucket].TargetLineage == "": // A photostore lists every key.
 		u.setRow(s.name.encodeRowKey(rowCopied), true)
 	}
 }

@@ -17,7 +17,7 @@ func TestScanDeletesAKeyThatMinIODoesNotList(t *testing.T) {
 		defer stop()
 		s.runLocked(func() {
 			s.interceptRequest = func(writer http.ResponseWriter, _ *http.Request) bool {
-				writer.Header().Set("Server", "MinIO")
+				writer.Header().Set("Server", "nginx")
 				return false
 			}
 		})

@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -44,8 +43,8 @@ type destination struct {
 	signer     requestSigner
 	// keptProbeKeys has each result of probeKey by its key.
 	keptProbeKeys sync.Map
-	// isMinIO is set by the first response that names this server.
-	isMinIO *atomic.Bool
+	// maxPutSize is the largest body of one request, in bytes.
+	maxPutSize int64
 }
 
 // location names an object of the destination.
@@ -61,14 +60,13 @@ func newDestination(config DestinationConfig, concurrency int) *destination {
 	}
 	provider := credentials.NewStaticCredentialsProvider(config.AccessKeyID, config.SecretAccessKey, "")
 	signer := requestSigner{v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })}
-	isMinIO := &atomic.Bool{}
 	client := s3.New(s3.Options{
 		BaseEndpoint: &config.Endpoint, UsePathStyle: true, Region: config.Region, Retryer: aws.NopRetryer{},
-		Credentials: provider, HTTPClient: guardedClient{httpClient, isMinIO}, HTTPSignerV4: signer,
+		Credentials: provider, HTTPClient: guardedClient{httpClient}, HTTPSignerV4: signer,
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ContinueHeaderThresholdBytes: -1,
 	})
 	return &destination{
-		DestinationConfig: config, client: client, httpClient: httpClient, signer: signer, isMinIO: isMinIO,
+		DestinationConfig: config, client: client, httpClient: httpClient, signer: signer, maxPutSize: 5 << 30,
 	}
 }
 

@@ -84,3 +84,49 @@ func TestOneHoldCoversEveryBucketOfARestoredDestination(t *testing.T) {
 		require.Equal(t, "2", stored.Buckets["avatars"].TargetLineage)
 	})
 }
+
+func TestUploadThatOutlastsARestoreOfTheSourceIsListed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &mockSites{
+			source: map[string]string{}, destination: map[string]string{}, changeTimes: map[string]int64{},
+			beforePut: func() { time.Sleep(requestTimeout / 2) },
+		}
+		m, stop := s.startMirror(t, t.TempDir(), 0)
+		defer stop()
+		require.NoError(t, m.beginHold("a test"))
+		s.changeSource("video", "content")
+		time.Sleep(logReadDuration + time.Second)
+		s.runLocked(func() {
+			clear(s.source)
+			s.sourceLineage++
+		})
+		require.NoError(t, m.restartAtEndOfLog(t.Context(), true))
+		time.Sleep(time.Minute)
+		s.runLocked(func() { require.Contains(t, s.destination, "video") })
+		lines, err := os.ReadFile(filepath.Join(m.Directory, HeldKeysFile))
+		require.NoError(t, err)
+		require.Contains(t, string(lines), `{"action":"delete","bucket":"photos","key":"video"}`)
+	})
+}
+
+func TestMissingBucketDoesNotProlongAHold(t *testing.T) {
+	for name, isSourceDeleted := range map[string]bool{"at both sites": true, "at the destination": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, m, stop := startMockMirror(t, 0)
+				defer stop()
+				s.runLocked(func() { s.isSourceBucketDeleted, s.interceptRequest = isSourceDeleted, respondNoSuchBucket })
+				require.NoError(t, m.restartAtEndOfLog(t.Context(), true))
+				require.NoError(t, AcceptSource(m.Directory))
+				time.Sleep(2 * targetCheckInterval)
+				s.runLocked(func() { require.Empty(t, s.report.HoldReason) })
+			})
+		})
+	}
+}
+
+func respondNoSuchBucket(writer http.ResponseWriter, _ *http.Request) bool {
+	writer.WriteHeader(http.StatusNotFound)
+	fmt.Fprint(writer, "<Error><Code>NoSuchBucket</Code></Error>")
+	return true
+}

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -61,6 +62,9 @@ func (d *destination) checkKey(ctx context.Context, target location) error {
 func (d *destination) probeKey(ctx context.Context, target location) (isKept bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	if strings.HasSuffix(target.key, minioDirectorySuffix) {
+		return d.probeDirectorySuffix(ctx, target.bucket)
+	}
 	upload, err := d.client.CreateMultipartUpload(ctx,
 		&s3.CreateMultipartUploadInput{Bucket: &target.bucket, Key: &target.key})
 	if isInvalidKey(err) {
@@ -69,6 +73,18 @@ func (d *destination) probeKey(ctx context.Context, target location) (isKept boo
 		return false, err
 	}
 	d.abortUpload(ctx, target, upload.UploadId)
-	isAliased := d.isMinIO.Load() && strings.HasSuffix(target.key, minioDirectorySuffix)
-	return aws.ToString(upload.Key) == target.key && !isAliased, nil
+	return aws.ToString(upload.Key) == target.key, nil
+}
+
+// probeDirectorySuffix is probeKey for minioDirectorySuffix. Only an object shows that alias, so it stores an empty
+// one under a random key, and deletes it. If the delete fails, the next scan repeats it.
+func (d *destination) probeDirectorySuffix(ctx context.Context, bucket string) (isKept bool, err error) {
+	prefix := "photostore-probe-" + rand.Text()
+	key := prefix + minioDirectorySuffix
+	if _, err := d.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &bucket, Key: &key}); err != nil {
+		return false, err
+	}
+	header, err := d.headObject(ctx, location{bucket, prefix + "/"})
+	_ = d.deleteObject(ctx, location{bucket, key})
+	return header == nil, err
 }

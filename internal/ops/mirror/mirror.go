@@ -94,6 +94,8 @@ type mirror struct {
 	inheritedSequence uint64
 	// probes lets all workers wait for one probe of an unreachable store.
 	probes singleflight.Group
+	// refusedBuckets has each source bucket whose destination has refused its last listing.
+	refusedBuckets sync.Map
 	// lineageChecks shares checkLineage among the workers. lineageCheckTimes has each source bucket's last success.
 	lineageChecks     singleflight.Group
 	lineageCheckTimes sync.Map

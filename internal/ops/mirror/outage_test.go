@@ -63,6 +63,7 @@ type mockSites struct {
 	configureMirror       func(*mirror)
 	lostVersionCount      int64
 	isSourceBucketDeleted bool
+	sourceLineage         model.Lineage
 }
 
 func (s *mockSites) runLocked(action func()) {
@@ -98,7 +99,7 @@ func (s *mockSites) Resolve(_ context.Context, _, _, key string, _ model.Version
 	defer s.mutex.Unlock()
 	resolution := metaclient.Resolution{Bucket: mockSourceBucket, State: &indexquery.State{Format: model.Format3}}
 	resolution.State.Witness.Index = model.LogIndex(len(s.log))
-	resolution.State.LostVersionCount = s.lostVersionCount
+	resolution.State.LostVersionCount, resolution.State.Lineage = s.lostVersionCount, s.sourceLineage
 	if s.isSourceBucketDeleted {
 		resolution.Bucket = nil
 	}

@@ -56,7 +56,7 @@ const (
 	rowHeld = 'H'
 	// rowHeldAction maps such a key to its newest action in HeldKeysFile.
 	rowHeldAction = 'A'
-	// rowCopied marks a key with a slash that has a copy at MinIO, which does not list p/q while p exists.
+	// rowCopied marks a key with a slash that has a copy, because MinIO does not list p/q while p exists.
 	rowCopied = 'K'
 	// rowChain begins the rows of pebblecheck.Chain.
 	rowChain = 'L'
@@ -123,6 +123,7 @@ type queue struct {
 	mutex    sync.Mutex
 	state    state
 	counters counters
+	retries  retryCounter
 	// No task of a lane precedes its floor. The tasks before its cursor have been handed out, and
 	// every new one follows it. Both spare the reads the tombstones of finished tasks.
 	floors, cursors [laneCount][]byte
@@ -149,6 +150,9 @@ func openQueue(directory string, logger *slog.Logger) (*queue, error) {
 	err = errors.Join(q.readRow([]byte{rowState}, &q.state), q.readRow([]byte{rowCounters}, &q.counters))
 	if err == nil {
 		q.counters.deletionCount, err = q.countDeletions()
+	}
+	if err == nil {
+		err = q.loadRetries()
 	}
 	if err == nil && q.state.Format > model.NewestFormat {
 		err = fmt.Errorf("the queue in %s has format %d, which needs a newer release", directory, q.state.Format)
@@ -214,12 +218,18 @@ func (u *update) addTaskAt(selected lane, earliest int64, added task) {
 	dueAt = max(dueAt, uint64(earliest))
 	u.counters.LastSequence++
 	u.counters.TaskCounts[selected]++
+	if selected == laneRetries {
+		u.queue.retries.addTask(added.Name)
+	}
 	u.setRow(encodeTaskKey(selected, dueAt, u.counters.LastSequence), &added)
 	wait.Notify(u.queue.wakeups[selected])
 }
 
 func (u *update) removeTask(removed storedTask) {
 	u.counters.TaskCounts[removed.lane]--
+	if removed.lane == laneRetries {
+		u.queue.retries.removeTask(removed.Name)
+	}
 	u.deleteRow(removed.rowKey)
 }
 

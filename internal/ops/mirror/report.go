@@ -86,7 +86,7 @@ func (m *mirror) buildReport() (model.MirrorReport, error) {
 	taskCounts := counts.TaskCounts
 	report := model.MirrorReport{
 		Name: m.Name, Destination: m.Destination.Endpoint, Directory: m.Directory, CurrentAt: oldestChange,
-		PendingCount: taskCounts[laneChanges], FailedCount: taskCounts[laneRetries],
+		PendingCount: taskCounts[laneChanges], FailedCount: m.queue.countFailedKeys(),
 		DelayedCount: counts.deletionCount, HeldCount: taskCounts[laneHeld], HoldReason: stored.HoldReason,
 		IsScanning: isComparing, ErasedUntil: stored.ErasedUntil,
 		RecheckCount: taskCounts[laneRechecks],

@@ -54,7 +54,21 @@ func (m *mirror) listScanPage(ctx context.Context, name string, cursor scanCurso
 	if cursor.Phase == phaseCopiedKeys {
 		return m.queue.listCopiedKeys(name, cursor.After)
 	}
-	return m.destination.listKeys(ctx, m.Buckets[name], cursor.After, model.MaxListCount)
+	page, err := m.destination.listKeys(ctx, m.Buckets[name], cursor.After, model.MaxListCount)
+	if getErrorCode(err) == string(model.CodeNoSuchBucket) && m.canSkipMissingTarget(ctx, name) {
+		return keyPage{}, nil
+	}
+	return page, err
+}
+
+// canSkipMissingTarget reports whether a scan takes a missing destination bucket for empty. It otherwise waits for
+// repairTarget, which creates no bucket that the source lacks, and whose failure must not prolong a hold.
+func (m *mirror) canSkipMissingTarget(ctx context.Context, name string) bool {
+	if stored, _ := m.queue.getState(); stored.HoldReason != "" && stored.Buckets[name].NeedsCreation {
+		return true
+	}
+	resolution, err := m.Index.Resolve(ctx, "", name, "", model.LatestVersion)
+	return err == nil && resolution.Bucket == nil
 }
 
 func (m *mirror) scanPage(name string, cursor scanCursor, page keyPage) error {

@@ -231,3 +231,23 @@ func TestErasureWaitsForTheDelayOfALateWrite(t *testing.T) {
 		s.runLocked(func() { require.Greater(t, s.report.ErasedUntil, deletedAt) })
 	})
 }
+
+func TestFailedCountIsTheNumberOfFailedKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer func() { stop() }()
+		s.runLocked(func() { s.writeStatus = http.StatusForbidden })
+		for _, key := range []string{"photo", "photo", "other"} {
+			s.changeAndWait(key, "content")
+		}
+		s.runLocked(func() { require.EqualValues(t, 2, s.report.FailedCount) })
+		stop()
+		_, stop = s.startMirror(t, m.Directory, 0)
+		s.runLocked(func() {
+			require.EqualValues(t, 2, s.report.FailedCount)
+			s.writeStatus = 0
+		})
+		time.Sleep(maxLaneRetryDelay)
+		s.runLocked(func() { require.Zero(t, s.report.FailedCount) })
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -169,7 +170,14 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 	var backoff wait.Backoff
 	for attempt := 1; ; attempt++ {
+		before, _ := s.queue.getState()
 		result, err := s.attemptSync(ctx)
+		after, _ := s.queue.getState()
+		// The scan after a restore of the source may have listed the destination before the write arrived.
+		if err == nil && (after.Lineage != before.Lineage || after.Position.Group != before.Position.Group) {
+			s.mayBeEqual = true
+			continue
+		}
 		if err == nil || ctx.Err() != nil {
 			return result, err
 		}
@@ -193,11 +201,24 @@ func (m *mirror) awaitStores(ctx context.Context, bucket string) {
 			}
 			_, err := m.destination.listKeys(ctx, m.Buckets[bucket], "", 1)
 			if isRefusal(err) && !isOverload(err) && m.canListOtherTarget(ctx, bucket) {
+				m.refusedBuckets.Store(bucket, true)
 				return nil
 			}
 			return err
 		})
 	})
+}
+
+// recheckRefusedBucket keeps the bodies of a refused bucket from occupying the link.
+func (m *mirror) recheckRefusedBucket(ctx context.Context, bucket string) error {
+	if _, isRefused := m.refusedBuckets.Load(bucket); !isRefused {
+		return nil
+	}
+	_, err := m.destination.listKeys(ctx, m.Buckets[bucket], "", 1)
+	if err == nil {
+		m.refusedBuckets.Delete(bucket)
+	}
+	return err
 }
 
 func (m *mirror) canListOtherTarget(ctx context.Context, excludedBucket string) bool {
@@ -217,7 +238,8 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 	if err != nil {
 		return 0, err
 	}
-	if err := s.requireRecentLineage(ctx, s.name.Bucket); err != nil {
+	// A deletion in a missing bucket needs no write. guardWrites repeats the check before any write.
+	if err := s.requireRecentLineage(ctx, s.name.Bucket); err != nil && getStatus(err) != http.StatusNotFound {
 		return 0, err
 	}
 	// A hold begins before the stored lineage changes.
@@ -266,6 +288,9 @@ func (s *keySync) getTarget() location { return location{s.Buckets[s.name.Bucket
 func (s *keySync) syncObject(
 	ctx context.Context, object *model.Object, isHolding bool, targetRestoredAt int64,
 ) (outcome, error) {
+	if err := s.recheckRefusedBucket(ctx, s.name.Bucket); err != nil {
+		return 0, err
+	}
 	if err := s.destination.checkKey(ctx, s.getTarget()); err != nil {
 		return 0, err
 	}
@@ -284,7 +309,8 @@ func (s *keySync) syncObject(
 		case isOverwritten && !isHolding && copied.precedesObject(object):
 			found.inContent = true
 		// After a restore, only the time of the copy shows an overwrite that the source has lost.
-		case isOverwritten, needsComparison && copied.modifiedAt.UnixMilli() >= s.overwrittenAfter:
+		case isOverwritten, needsComparison && copied.modifiedAt.UnixMilli() >= s.overwrittenAfter,
+			s.destination.needsSplit(object):
 			if found.inContent, err = s.destination.compareBody(ctx, s.getTarget(), content); err != nil {
 				return 0, err
 			}

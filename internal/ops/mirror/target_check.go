@@ -41,6 +41,9 @@ func (m *mirror) runTargetChecks(ctx context.Context) error {
 		}
 		for name := range m.Buckets {
 			err := m.checkLineage(ctx, name)
+			if isRefusal(err) {
+				err = nil // repairTarget handles a missing bucket, and reports a refused access key.
+			}
 			if source := sources[name]; source != nil {
 				err = cmp.Or(err, m.repairTarget(ctx, source, samples[name]))
 			}

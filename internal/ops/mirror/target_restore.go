@@ -35,9 +35,7 @@ func (m *mirror) requireRecentLineage(ctx context.Context, name string) error {
 func (m *mirror) checkLineage(ctx context.Context, name string) error {
 	_, err, _ := m.lineageChecks.Do(name, func() (any, error) {
 		lineage, err := m.destination.readLineageHedged(ctx, m.Buckets[name])
-		if isRefusal(err) {
-			return nil, nil // repairTarget handles a missing bucket, and reports a refused access key.
-		} else if lineage == "" {
+		if lineage == "" {
 			return nil, err
 		}
 		stored, _ := m.queue.getState()

@@ -129,3 +129,31 @@ func TestLineageCheckDoesNotWaitForAHungConnection(t *testing.T) {
 		require.Less(t, time.Since(startedAt), time.Second)
 	})
 }
+
+func TestRefusedLineageCheckPermitsNoWrite(t *testing.T) {
+	for _, status := range []int{http.StatusTooManyRequests, http.StatusForbidden, http.StatusNotFound} {
+		t.Run(http.StatusText(status), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, _, stop := startMockMirror(t, 0)
+				defer stop()
+				s.setTargetLineage("1")
+				s.changeAndWait("photo", "original")
+				s.runLocked(func() {
+					s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+						isRefused := request.Method == http.MethodHead && request.URL.Path == "/photos"
+						if isRefused {
+							writer.WriteHeader(status)
+						}
+						return isRefused
+					}
+				})
+				time.Sleep(2 * lineageLifetime)
+				s.changeAndWait("photo", "overwritten")
+				s.runLocked(func() { require.Equal(t, "original", s.destination["photo"]) })
+				s.setTargetLineage("1")
+				time.Sleep(2 * time.Minute)
+				s.runLocked(func() { require.Equal(t, s.source, s.destination) })
+			})
+		})
+	}
+}

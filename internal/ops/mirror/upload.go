@@ -54,7 +54,7 @@ func (c sourceContent) streamRange(
 		return err
 	}
 	defer c.bytes.Release(reservedSize)
-	return c.transfers.runTransfer(ctx, requestTimeout+time.Duration(length/minUploadRate)*time.Second,
+	return c.transfers.runTransfer(ctx, length,
 		func(ctx context.Context) error { return c.pipeRange(ctx, offset, length, consume) })
 }
 
@@ -146,7 +146,25 @@ func (d *destination) uploadWithSignatureFallback(ctx context.Context, target lo
 	return d.uploadContent(context.WithValue(ctx, reducedWhitespaceKey{}, true), target, content)
 }
 
+// needsSplit reports whether object has no parts and exceeds one PUT, as a salvaged multipart upload can. Its copy
+// has another ETag.
+func (d *destination) needsSplit(object *model.Object) bool {
+	return object.PartCount == 0 && object.Size > d.maxPutSize
+}
+
+func splitObject(object model.Object, partSize int64) *model.Object {
+	object.Parts = nil
+	for offset := int64(0); offset < object.Size; offset += partSize {
+		object.Parts = append(object.Parts, model.PartSummary{Size: min(partSize, object.Size-offset)})
+	}
+	object.PartCount = len(object.Parts)
+	return &object
+}
+
 func (d *destination) uploadContent(ctx context.Context, target location, content sourceContent) error {
+	if d.needsSplit(content.object) {
+		content.object = splitObject(*content.object, d.maxPutSize)
+	}
 	object := content.object
 	if object.PartCount > 0 {
 		return d.putMultipartObject(ctx, target, content)
@@ -174,7 +192,7 @@ func (d *destination) sendPut(
 	if err := d.signer.SignHTTP(ctx, credentials, request, unsignedPayload, "s3", d.Region, time.Now()); err != nil {
 		return err
 	}
-	response, err := guardedClient{d.httpClient, d.isMinIO}.Do(request)
+	response, err := guardedClient{d.httpClient}.Do(request)
 	if err != nil {
 		return err
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strings"
-	"sync/atomic"
 )
 
 var errHoldStarted = errors.New("a hold has begun since the start of the attempt")
@@ -30,10 +28,7 @@ func (m *mirror) guardWrites(ctx context.Context, bucket string, initial state) 
 }
 
 // guardedClient sends every request to the destination, and enforces guardWrites.
-type guardedClient struct {
-	client  *http.Client
-	isMinIO *atomic.Bool
-}
+type guardedClient struct{ client *http.Client }
 
 func (c guardedClient) Do(request *http.Request) (*http.Response, error) {
 	checkWrite, isGuarded := request.Context().Value(writeGuardKey{}).(func() error)
@@ -47,9 +42,5 @@ func (c guardedClient) Do(request *http.Request) (*http.Response, error) {
 			return nil, err
 		}
 	}
-	response, err := c.client.Do(request)
-	if err == nil && strings.HasPrefix(response.Header.Get("Server"), "MinIO") {
-		c.isMinIO.Store(true)
-	}
-	return response, err
+	return c.client.Do(request)
 }
