@@ -8,8 +8,7 @@
 
 **Fix.** The mirror stores each key with a slash that it has made equal at MinIO, and a scan also visits those.
 
-**Cost.** One row in `--dir` for each such object. Each erasure rewrites them, so `check-erased` waits a second longer for each MiB. A copy by release 0.3.0
-gets its row at the next comparison, and a proxy that replaces the `Server` header prevents the rows.
+**Cost.** One row in `--dir` for each such object. Each erasure rewrites them, so `check-erased` waits a second longer for each MiB.
 
 **Rejected.** A second listing helps only if `p` was deleted too.
 

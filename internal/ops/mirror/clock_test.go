@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,15 +32,63 @@ func TestProgressDoesNotExceedTheSourceClock(t *testing.T) {
 
 func TestDeleteDelayMustPassOnBothClocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, _, stop := startMockMirror(t, time.Minute)
-		defer stop()
+		s, m, stop := startMockMirror(t, time.Hour)
 		s.changeAndWait("photo", "content")
-		s.freezeSourceClock(2 * logReadDuration)
 		s.changeAndWait("photo", "")
+		stop()
+		s.freezeSourceClock(0)
+		time.Sleep(2 * time.Hour)
+		_, stop = s.startMirror(t, m.Directory, time.Hour)
+		defer stop()
+		time.Sleep(time.Hour - 2*logReadDuration)
 		s.runLocked(func() { require.Contains(t, s.destination, "photo") })
-		s.freezeSourceClock(2 * time.Minute)
-		time.Sleep(2 * time.Minute)
+		time.Sleep(2 * logReadDuration)
 		s.runLocked(func() { require.Empty(t, s.destination) })
+	})
+}
+
+func TestClockStepsDoNotChangeTheDeleteDelay(t *testing.T) {
+	const step = 2 * time.Hour
+	for _, offsets := range [][2]time.Duration{{-step, 0}, {0, -step}, {-step, -step}, {step, 0}, {0, step}} {
+		t.Run(fmt.Sprint("host and source ", offsets), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, m, stop := startMockMirror(t, 2*logReadDuration)
+				defer stop()
+				s.changeAndWait("photo", "content")
+				m.queue.clock.hostOffset.Store(offsets[0].Milliseconds())
+				s.freezeSourceClock(offsets[1])
+				s.changeAndWait("photo", "")
+				m.queue.clock.hostOffset.Store(0)
+				s.freezeSourceClock(0)
+				time.Sleep(logReadDuration - time.Minute)
+				s.runLocked(func() { require.Contains(t, s.destination, "photo") })
+				s.freezeSourceClock(2 * time.Minute)
+				time.Sleep(2 * time.Minute)
+				s.runLocked(func() { require.Empty(t, s.destination) })
+			})
+		})
+	}
+}
+
+func TestCorrectionOfASharedClockDoesNotHideTheLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		m.queue.clock.hostOffset.Store(time.Hour.Milliseconds())
+		s.changeAndWait("photo", "content")
+		time.Sleep(2*logReadDuration + time.Second)
+		s.runLocked(func() { s.isUnreachable = true })
+		deletedAt := time.Now().UnixMilli()
+		s.changeAndWait("photo", "")
+		m.queue.clock.hostOffset.Store(0)
+		time.Sleep(2 * logReadDuration)
+		s.runLocked(func() {
+			require.LessOrEqual(t, s.report.CurrentAt, deletedAt)
+			require.LessOrEqual(t, s.report.ErasedUntil, deletedAt)
+			s.isUnreachable = false
+		})
+		time.Sleep(6 * logReadDuration)
+		s.runLocked(func() { require.Greater(t, s.report.ErasedUntil, deletedAt) })
 	})
 }
 

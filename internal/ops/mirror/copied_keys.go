@@ -9,7 +9,7 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// recordCopy maintains rowCopied for a key that has been made equal.
+// recordCopy maintains rowCopied for a key that has been made equal, or exists at the source.
 func (s *keySync) recordCopy(u *update) {
 	switch {
 	case !strings.Contains(s.name.Key, "/"):
@@ -17,6 +17,18 @@ func (s *keySync) recordCopy(u *update) {
 		u.deleteRow(s.name.encodeRowKey(rowCopied))
 	case u.queue.state.Buckets[s.name.Bucket].TargetLineage == "": // A photostore lists every key.
 		u.setRow(s.name.encodeRowKey(rowCopied), true)
+	}
+}
+
+// scanForCopiedKeys starts the scans that add the rows of kind rowCopied to a queue without them.
+func (s *state) scanForCopiedKeys(u *update) {
+	if s.HasCopiedKeys {
+		return
+	}
+	s.HasCopiedKeys = true
+	for name, previous := range s.Buckets {
+		s.restartScan(u, name, s.FollowedAt)
+		s.editBucket(name, func(bucket *bucketState) { bucket.Scan.OnlyRecordsKeys = previous.Scan.Phase == phaseDone })
 	}
 }
 

@@ -30,3 +30,21 @@ func TestScanDeletesAKeyThatMinIODoesNotList(t *testing.T) {
 		require.NotContains(t, readQueueFiles(t, m), key)
 	})
 }
+
+func TestUpgradedMirrorRecordsItsCopiedKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		s.changeAndWait("photo/thumbnail", "content")
+		require.NoError(t, m.queue.updateState(func(stored *state, u *update) {
+			u.deleteCopiedKeys("photos")
+			stored.HasCopiedKeys = false
+		}))
+		stop()
+		m, stop = s.startMirror(t, m.Directory, 0)
+		defer stop()
+		s.runLocked(func() { clear(s.source) })
+		require.NoError(t, m.restartAtEndOfLog(t.Context(), false))
+		time.Sleep(time.Minute)
+		s.runLocked(func() { require.Empty(t, s.destination) })
+	})
+}

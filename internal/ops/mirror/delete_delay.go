@@ -17,7 +17,7 @@ import (
 // It updates keySync.delayedAt.
 func (s *keySync) checkDeletionDue(ctx context.Context, source *indexquery.State) (bool, error) {
 	isDue := func() bool {
-		return s.delayedAt != 0 && s.queue.clock.readEarliest()-s.delayedAt >= s.DeleteDelay.Milliseconds()
+		return s.delayedAt != 0 && s.queue.clock.readSteadyTime()-s.delayedAt >= s.DeleteDelay.Milliseconds()
 	}
 	if !isDue() {
 		return false, nil
@@ -57,7 +57,7 @@ func (u *update) hasDeletion(name objectName) bool {
 // delayDeletion adds a task for the delay that began at delayedAt, or for a new one if that is zero.
 func (u *update) delayDeletion(added task, delayedAt int64) {
 	if !u.hasDeletion(added.Name) {
-		delayedAt = u.queue.clock.readLatest()
+		delayedAt = u.queue.clock.readSteadyTime()
 		u.setRow(added.Name.encodeRowKey(rowDeletion), delayedAt)
 		// An upload may have been stored since the lookup that found the key absent.
 		u.setRow(added.Name.encodeRowKey(rowReturned), true)
@@ -75,7 +75,7 @@ func (u *update) restartDeletionDelay(name objectName, mayHaveReturned bool) {
 	var hadReturned bool
 	u.err = errors.Join(u.err, u.queue.readRow(name.encodeRowKey(rowReturned), &hadReturned))
 	if mayHaveReturned || hadReturned {
-		u.setRow(name.encodeRowKey(rowDeletion), u.queue.clock.readLatest())
+		u.setRow(name.encodeRowKey(rowDeletion), u.queue.clock.readSteadyTime())
 		u.setRow(name.encodeRowKey(rowReturned), mayHaveReturned)
 	}
 }

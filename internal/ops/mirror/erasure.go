@@ -23,13 +23,13 @@ var errHolding = errors.New("the mirror holds changes back")
 // runErasure advances state.ErasedUntil, on which `photostore check-erased` relies.
 func (m *mirror) runErasure(ctx context.Context) error {
 	for {
-		startedAt := m.queue.clock.readEarliest()
-		err := m.awaitChanges(ctx, startedAt)
+		getStartTime := m.queue.clock.markPresent()
+		err := m.awaitChanges(ctx, getStartTime)
 		if err == nil {
 			err = m.eraseFinishedTasks(ctx)
 		}
 		if err == nil {
-			err = m.queue.updateState(func(s *state, _ *update) { s.ErasedUntil = startedAt })
+			err = m.queue.updateState(func(s *state, _ *update) { s.ErasedUntil = getStartTime() })
 		}
 		if err == nil || errors.Is(err, errHolding) {
 			err = m.awaitNextErasure(ctx)
@@ -50,10 +50,11 @@ func (m *mirror) awaitNextErasure(ctx context.Context) error {
 
 // awaitChanges returns when no task is left for the changes before a time, in milliseconds since the Unix epoch.
 // It follows them through the lanes that delay a task, and waits for the other lanes to be empty in between.
-func (m *mirror) awaitChanges(ctx context.Context, before int64) error {
+func (m *mirror) awaitChanges(ctx context.Context, getEndTime func() int64) error {
 	err := m.awaitSettledQueue(ctx, func() (bool, error) {
+		endTime := getEndTime() // A step of the clock must not lower it after oldestChange has been read.
 		oldestChange, err := m.queue.findOldestChange()
-		return oldestChange >= before, err
+		return oldestChange >= endTime, err
 	})
 	if err == nil {
 		err = m.awaitDeletions(ctx)

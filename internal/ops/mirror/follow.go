@@ -63,6 +63,7 @@ func (m *mirror) prepareBuckets(ctx context.Context) error {
 	if err := m.registerTargets(ctx, sources, isEmptyByName); err != nil {
 		return err
 	}
+	m.queue.clock.startSteadyClock(stored.Clock) // registerTargets has read the source's clock.
 	for name, isEmpty := range isEmptyByName {
 		if isEmpty {
 			continue
@@ -81,6 +82,7 @@ func (m *mirror) prepareBuckets(ctx context.Context) error {
 		if s.ScanCoversAfter == 0 { // Release 0.3.0 does not store it.
 			s.ScanCoversAfter = findOldestCreation(sources)
 		}
+		s.scanForCopiedKeys(u)
 		for name, isEmpty := range isEmptyByName {
 			s.Buckets[name] = bucketState{Target: m.formatTarget(name), IgnoresACLs: m.ignoresACLs(sources[name])}
 			s.restartScan(u, name, sources[name].CreatedAt)
@@ -136,7 +138,7 @@ func (m *mirror) ignoresACLs(source *model.Bucket) bool { return m.SkipsACLs || 
 func (m *mirror) followLog(ctx context.Context) error {
 	for ctx.Err() == nil {
 		stored, _ := m.queue.getState()
-		startedAt := m.queue.clock.readEarliest()
+		getStartTime := m.queue.clock.markPresent()
 		page, err := m.Log.ReadAfter(ctx, stored.Position)
 		switch isRestored := errors.Is(err, changelog.ErrOtherHistory); {
 		case !isRestored && errors.Is(err, changelog.ErrTruncated) && m.replayArchive(ctx, stored.Position):
@@ -149,7 +151,7 @@ func (m *mirror) followLog(ctx context.Context) error {
 			m.recordFailure(fmt.Errorf("read the source's log: %w", err))
 			err = wait.Sleep(ctx, changelog.PollInterval)
 		default:
-			if err = m.storePage(ctx, page, startedAt); err == nil && page.IsCurrent {
+			if err = m.storePage(ctx, page, getStartTime); err == nil && page.IsCurrent {
 				err = wait.Sleep(ctx, changelog.PollInterval)
 			}
 		}
@@ -166,16 +168,16 @@ func (m *mirror) replayArchive(ctx context.Context, position model.Witness) bool
 		return false
 	}
 	err := m.ReadArchive(position, func(page changelog.Page) error {
-		return m.storePage(ctx, page, m.queue.clock.readEarliest())
+		return m.storePage(ctx, page, m.queue.clock.markPresent())
 	})
 	stored, _ := m.queue.getState()
 	m.Logger.Info("read the log from the archive", "entries", stored.Position.Index-position.Index, "error", err)
 	return stored.Position != position
 }
 
-func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt int64) error {
+func (m *mirror) storePage(ctx context.Context, page changelog.Page, getRequestTime func() int64) error {
 	stored, _ := m.queue.getState()
-	elapsed := time.Duration(requestedAt-stored.FollowedAt) * time.Millisecond
+	elapsed := time.Duration(getRequestTime()-stored.FollowedAt) * time.Millisecond
 	if len(page.Entries) == 0 && elapsed.Abs() < reportInterval/2 {
 		return nil
 	}
@@ -221,19 +223,19 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, requestedAt
 		}
 		s.Position = page.End
 		if page.IsCurrent {
-			s.FollowedAt = requestedAt
+			s.FollowedAt = getRequestTime()
 		}
 	})
 }
 
 // restartAtEndOfLog leaves the changes that the mirror has missed to a scan.
 func (m *mirror) restartAtEndOfLog(ctx context.Context, isRestored bool) error {
-	startedAt := m.queue.clock.readEarliest()
+	getStartTime := m.queue.clock.markPresent()
 	sources, sourceState, err := m.readBuckets(ctx)
 	if err != nil {
 		return err
 	}
-	restoredTime := startedAt
+	restoredTime := getStartTime()
 	if stored, _ := m.queue.getState(); isRestored || stored.Lineage != sourceState.Lineage {
 		if err := m.beginHold("the source was restored"); err != nil {
 			return err
@@ -249,9 +251,9 @@ func (m *mirror) restartAtEndOfLog(ctx context.Context, isRestored bool) error {
 		}
 		s.ScanOverwrittenAfter = min(s.ScanOverwrittenAfter, restoredTime-maxClockSkew.Milliseconds())
 		m.recordBuckets(s, u, sources)
-		s.Lineage, s.Position, s.FollowedAt = sourceState.Lineage, sourceState.Witness, startedAt
+		s.Lineage, s.Position, s.FollowedAt = sourceState.Lineage, sourceState.Witness, getStartTime()
 		s.LostIndex = 0 // The scan covers those entries.
-		s.GapEndedAt = m.queue.clock.readLatest()
+		s.GapEndedAt = m.queue.clock.readSteadyTime()
 		s.LostVersionCount = min(s.LostVersionCount, sourceState.LostVersionCount) // A restore can lower it.
 	})
 }

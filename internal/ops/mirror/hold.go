@@ -138,6 +138,11 @@ func (m *mirror) appendHeldKeys(lines []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
+func (m *mirror) isSourceAccepted() bool {
+	_, err := os.Stat(filepath.Join(m.Directory, acceptedFile))
+	return err == nil
+}
+
 // endAcceptedHold releases laneHeld if the operator has called AcceptSource, and the comparison has ended.
 func (m *mirror) endAcceptedHold() error {
 	m.holdMutex.Lock()
@@ -145,7 +150,7 @@ func (m *mirror) endAcceptedHold() error {
 	if stored, _ := m.queue.getState(); stored.HoldReason == "" {
 		return nil
 	}
-	if _, err := os.Stat(filepath.Join(m.Directory, acceptedFile)); err != nil {
+	if !m.isSourceAccepted() {
 		return m.appendHeldKeys(nil) // AcceptSource needs the file, which the operator may have moved.
 	}
 	if _, _, isComparing, err := m.queue.readComparison(); err != nil || isComparing {

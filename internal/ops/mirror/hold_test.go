@@ -115,7 +115,9 @@ func TestMissingBucketDoesNotProlongAHold(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s, m, stop := startMockMirror(t, 0)
 				defer stop()
-				s.runLocked(func() { s.isSourceBucketDeleted, s.interceptRequest = isSourceDeleted, respondNoSuchBucket })
+				s.runLocked(func() {
+					s.isSourceBucketDeleted, s.interceptRequest = isSourceDeleted, respondNoSuchBucket
+				})
 				require.NoError(t, m.restartAtEndOfLog(t.Context(), true))
 				require.NoError(t, AcceptSource(m.Directory))
 				time.Sleep(2 * targetCheckInterval)
@@ -129,4 +131,29 @@ func respondNoSuchBucket(writer http.ResponseWriter, _ *http.Request) bool {
 	writer.WriteHeader(http.StatusNotFound)
 	fmt.Fprint(writer, "<Error><Code>NoSuchBucket</Code></Error>")
 	return true
+}
+
+func TestFullDestinationDoesNotProlongAnAcceptedHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		s.changeAndWait("obsolete", "content")
+		require.NoError(t, m.beginHold("a test"))
+		s.changeAndWait("obsolete", "")
+		s.runLocked(func() {
+			s.source = map[string]string{"first": "content", "second": "content"}
+			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+				isFull := isUpload(request) && s.destination["obsolete"] != ""
+				if isFull {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				}
+				return isFull
+			}
+		})
+		require.NoError(t, m.restartAtEndOfLog(t.Context(), false))
+		time.Sleep(time.Minute)
+		require.NoError(t, AcceptSource(m.Directory))
+		time.Sleep(time.Minute)
+		s.runLocked(func() { require.Equal(t, s.source, s.destination) })
+	})
 }

@@ -247,6 +247,7 @@ func (q *queue) updateState(edit func(*state, *update)) error {
 	edited := q.state
 	edited.Buckets = map[string]bucketState{}
 	maps.Copy(edited.Buckets, q.state.Buckets)
+	q.recordClocks(&edited)
 	err := q.commitUpdate(pebble.Sync, func(u *update) {
 		edit(&edited, u)
 		u.setRow([]byte{rowState}, &edited)
@@ -294,6 +295,9 @@ func (q *queue) findOldestChange() (int64, error) {
 		return q.state.FollowedAt, err
 	}
 	q.floors[laneChanges] = tasks[0].rowKey
+	if tasks[0].sequence <= q.state.Clock.StepSequence {
+		return tasks[0].ChangedAfter - q.state.Clock.StepSize, err
+	}
 	return tasks[0].ChangedAfter, err
 }
 
@@ -313,7 +317,7 @@ func (q *queue) readDueTasks(selected lane, start []byte, maxCount int) (tasks [
 	startTime, _ := decodeTaskKey(start)
 	now := time.Now().UnixMilli()
 	if selected == laneDeletions {
-		now = q.clock.readEarliest()
+		now = q.clock.readSteadyTime()
 	}
 	dueTime := max(0, now-q.laneDelays[selected].Milliseconds())
 	end := encodeTaskKey(selected, max(startTime, uint64(dueTime))+1, 0)

@@ -48,6 +48,9 @@ type keyPage struct {
 }
 
 func (m *mirror) listScanPage(ctx context.Context, name string, cursor scanCursor) (keyPage, error) {
+	if stored, _ := m.queue.getState(); cursor.OnlyRecordsKeys && stored.Buckets[name].TargetLineage != "" {
+		return keyPage{}, nil // recordCopy would write no row.
+	}
 	if cursor.Phase == phaseSource {
 		return m.listSourceKeys(ctx, name, cursor.After)
 	}
@@ -79,6 +82,8 @@ func (m *mirror) scanPage(name string, cursor scanCursor, page keyPage) error {
 	}
 	switch {
 	case page.nextKey != "":
+	case cursor.OnlyRecordsKeys:
+		next.Phase = phaseDone
 	case cursor.Phase == phaseSource && !cursor.IsFirstCopy:
 		next.Phase = phaseDestination
 	case cursor.Phase == phaseDestination:
@@ -92,8 +97,9 @@ func (m *mirror) scanPage(name string, cursor scanCursor, page keyPage) error {
 		}
 		for _, key := range page.keys {
 			u.addTask(laneScan, 0, task{
-				Name: objectName{Bucket: name, Key: key}, IfAbsent: cursor.Phase != phaseSource,
-				IsFirstCopy: cursor.IsFirstCopy, OverwrittenAfter: s.ScanOverwrittenAfter,
+				Name: objectName{Bucket: name, Key: key}, IsFirstCopy: cursor.IsFirstCopy,
+				IfAbsent:         cursor.Phase != phaseSource || cursor.OnlyRecordsKeys,
+				OverwrittenAfter: s.ScanOverwrittenAfter,
 			})
 		}
 		s.editBucket(name, func(bucket *bucketState) { bucket.Scan = next })

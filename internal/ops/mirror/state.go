@@ -23,7 +23,7 @@ type state struct {
 	ErasedUntil int64 `cbor:"7,keyasint,omitempty"`
 	// ScanCoversAfter precedes every change that a running scan has yet to send.
 	ScanCoversAfter int64 `cbor:"8,keyasint,omitempty"`
-	// GapEndedAt follows every change that the mirror has missed in the log.
+	// GapEndedAt, a result of readSteadyTime, follows every change that the mirror has missed in the log.
 	GapEndedAt int64 `cbor:"9,keyasint,omitempty"`
 	// LostVersionCount is the highest indexquery.State.LostVersionCount that needs no further hold.
 	LostVersionCount int64 `cbor:"10,keyasint,omitempty"`
@@ -35,6 +35,9 @@ type state struct {
 	// those entries have sequence numbers up to LostSequence.
 	LostIndex    model.LogIndex `cbor:"13,keyasint,omitempty"`
 	LostSequence uint64         `cbor:"14,keyasint,omitempty"`
+	// HasCopiedKeys is false in a queue of release 0.3.0, which lacks the rows of kind rowCopied.
+	HasCopiedKeys bool       `cbor:"15,keyasint,omitempty"`
+	Clock         clockState `cbor:"16,keyasint,omitzero"`
 }
 
 type bucketState struct {
@@ -71,6 +74,8 @@ type scanCursor struct {
 	Number int `cbor:"4,keyasint,omitempty"`
 	// IsFirstCopy means that the destination bucket was empty when the scan began.
 	IsFirstCopy bool `cbor:"5,keyasint,omitempty"`
+	// OnlyRecordsKeys means that the scan compares nothing, and only writes the rows of kind rowCopied.
+	OnlyRecordsKeys bool `cbor:"6,keyasint,omitempty"`
 }
 
 // restartScan begins the scan of a bucket whose changes after a time may be missing at the destination.

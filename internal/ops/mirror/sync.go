@@ -77,6 +77,8 @@ type keySync struct {
 	mayKeepHiddenACL bool
 	// existsAtSource is the result of the last attempt's lookup.
 	existsAtSource bool
+	// hasUploadedDuringHold means that the last attempt has found no change to hold, and begun an upload.
+	hasUploadedDuringHold bool
 }
 
 // runTasks replaces tasks, which belong to one key, with whatever remains to be done. It fails only
@@ -110,7 +112,7 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if err != nil {
+	if err != nil && !s.isWaitingForSpace(err) {
 		if err := m.recordFailedKey(s.name); err != nil {
 			return err
 		}
@@ -138,7 +140,7 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 			u.addTask(laneRechecks, delay, recheck)
 		}
 	}
-	if err == nil && result == outcomeEqual {
+	if err == nil && (result == outcomeEqual || s.existsAtSource) {
 		s.recordCopy(u)
 	}
 	if s.hasHeldTask {
@@ -182,13 +184,18 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 			return result, err
 		}
 		s.recordFailure(fmt.Errorf("mirror an object of %s: %w", s.name.Bucket, err), "key", s.name.Key)
-		if attempt >= maxAttempts && !isOverload(err) {
+		// The held deletes may have to free that space, and they wait for the end of the comparison.
+		if attempt >= maxAttempts && !isOverload(err) || s.isWaitingForSpace(err) && s.isSourceAccepted() {
 			return result, err
 		}
 		s.mayBeEqual = true
 		_ = wait.Sleep(ctx, backoff.Advance(minRetryDelay, maxAttemptDelay)) // The next attempt reports the end of ctx.
 		s.awaitStores(ctx, s.name.Bucket)
 	}
+}
+
+func (s *keySync) isWaitingForSpace(err error) bool {
+	return s.hasUploadedDuringHold && isOverload(err)
 }
 
 // awaitStores returns when both stores answer for a source bucket, or ctx ends. A destination that refuses this
@@ -234,6 +241,7 @@ func (m *mirror) canListOtherTarget(ctx context.Context, excludedBucket string) 
 }
 
 func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
+	s.hasUploadedDuringHold = false
 	resolution, err := s.Index.Resolve(ctx, "", s.name.Bucket, s.name.Key, model.LatestVersion)
 	if err != nil {
 		return 0, err
@@ -349,6 +357,7 @@ func (s *keySync) syncObject(
 	case !found.isMissing && !found.inContent:
 		return outcomeEqual, s.recordWrite(s.destination.updateObject(ctx, s.getTarget(), object, found))
 	}
+	s.hasUploadedDuringHold = isHolding
 	return outcomeEqual, s.recordWrite(s.destination.putObject(ctx, s.getTarget(), content))
 }
 

@@ -1,0 +1,66 @@
+package mirror
+
+import "time"
+
+// minClockStep exceeds the usual age of a reading of the source's clock.
+const minClockStep = 5 * time.Second
+
+// steadyOrigin is the result of readSteadyTime at the monotonic time startedAt.
+type steadyOrigin struct {
+	steadyTime int64
+	startedAt  time.Time
+}
+
+// clockState has the clocks' readings, in milliseconds, at the last write of the state.
+type clockState struct {
+	SteadyTime   int64 `cbor:"1,keyasint,omitempty"`
+	EarliestTime int64 `cbor:"2,keyasint,omitempty"`
+	LatestTime   int64 `cbor:"3,keyasint,omitempty"`
+	// StepSize must be subtracted from task.ChangedAfter of the tasks up to StepSequence.
+	StepSize     int64  `cbor:"4,keyasint,omitempty"`
+	StepSequence uint64 `cbor:"5,keyasint,omitempty"`
+}
+
+// startSteadyClock continues from stored. It adds only the downtime that both wall clocks show.
+func (c *boundedClock) startSteadyClock(stored clockState) {
+	c.steadyOrigin.Store(&steadyOrigin{stored.SteadyTime + max(0, c.readEarliest()-stored.LatestTime), time.Now()})
+}
+
+// readSteadyTime measures Config.DeleteDelay. It begins as Unix time, and ignores every step of a wall clock.
+func (c *boundedClock) readSteadyTime() int64 {
+	origin := c.steadyOrigin.Load()
+	return origin.steadyTime + time.Since(origin.startedAt).Milliseconds()
+}
+
+// markPresent returns a function that gives the present readEarliest, less the steps that recordClocks finds later.
+func (c *boundedClock) markPresent() func() int64 {
+	initialStepTotal := c.stepTotal.Load()
+	earliest := c.readEarliest()
+	return func() int64 { return earliest - (c.stepTotal.Load() - initialStepTotal) }
+}
+
+// recordClocks needs mutex. It applies a backward step of the wall clocks to the stored progress, which would
+// otherwise cover later changes.
+func (q *queue) recordClocks(s *state) {
+	if q.clock.steadyOrigin.Load() == nil {
+		return
+	}
+	previous, current := s.Clock, &s.Clock
+	current.SteadyTime = q.clock.readSteadyTime()
+	current.EarliestTime, current.LatestTime = q.clock.readEarliest(), q.clock.readLatest()
+	elapsed := current.SteadyTime - previous.SteadyTime
+	decrease := previous.EarliestTime - current.EarliestTime
+	stepSize, latestStepSize := elapsed+decrease, elapsed+previous.LatestTime-current.LatestTime
+	// An outdated reading of the source's clock is no step: it does not decrease, and the other clock continues.
+	if min(stepSize, max(decrease, latestStepSize)) < minClockStep.Milliseconds() {
+		return
+	}
+	q.clock.stepTotal.Add(stepSize)
+	for _, progress := range []*int64{&s.FollowedAt, &s.ErasedUntil, &s.ScanCoversAfter} {
+		*progress = max(0, *progress-stepSize)
+	}
+	if _, oldestSequence := decodeTaskKey(q.floors[laneChanges]); oldestSequence <= previous.StepSequence {
+		stepSize += previous.StepSize
+	}
+	current.StepSize, current.StepSequence = stepSize, q.counters.LastSequence
+}
