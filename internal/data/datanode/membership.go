@@ -75,7 +75,7 @@ func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 		CapacityBytes: usage.CapacityBytes, FreeBytes: usage.AvailableBytes,
 		CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount, Blockers: progress.Blockers,
 		BlockedCount: progress.BlockedCount, IsFull: usage.Full,
-		NeedsSalvage: m.config.Reconciler.NeedsSalvage(),
+		NeedsSalvage: m.config.Reconciler.WillNeedSalvage(m.config.States.GetState().Lineage),
 		NeedsErasure: !progress.IsErasureSettled && usage.Failure == nil,
 	}
 	if progress.Epoch != m.assignmentEpoch {

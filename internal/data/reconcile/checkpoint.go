@@ -94,6 +94,14 @@ func (r *Reconciler) NeedsSalvage() bool {
 	return isUnsearched && r.events.salvagedLineage != lineage
 }
 
+// WillNeedSalvage is NeedsSalvage for a lineage that the disk may not have saved yet.
+func (r *Reconciler) WillNeedSalvage(lineage model.Lineage) bool {
+	r.mutex.Lock()
+	isUnsearched := r.savedCheckpoint.Lineage < lineage && r.events.salvagedLineage != lineage
+	r.mutex.Unlock()
+	return (isUnsearched && r.Store.GetUsage().Blobs > 0) || r.NeedsSalvage()
+}
+
 func (r *Reconciler) getCheckpointDueTime() time.Time {
 	switch saved := r.GetSavedCheckpoint(); {
 	case r.checkpoint.withoutWitness() == saved.withoutWitness():
