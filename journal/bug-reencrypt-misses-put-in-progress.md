@@ -1,4 +1,4 @@
-# A PUT in progress commits under the former key after `reencrypt`
+# A PUT in progress committed under the former key after `reencrypt`
 
 **Found by** the independent test of the operator's tools.
 
@@ -8,12 +8,14 @@ A PUT began before `data-key rotate --now`, and committed after `data-key reencr
 
 ## Cause
 
-The gateway selects the key before it reads the body, and the commit accepts any known key. The index has no record of a PUT of up to 8 MiB until then.
+The gateway selected the key before it read the body, and the commit accepted any known key. The index has no record of a PUT of up to 8 MiB until then.
 
 ## Fix
 
-**Open**, and no fix was built. A second run finds the version. The index could refuse a commit under a former key once a re-encryption has begun; refusing it after every rotation would fail ordinary uploads.
+Between its first and second pass, `reencrypt` makes the index refuse new blobs under the former keys, from format 4 on. Refusing them after every rotation would fail ordinary uploads. A transfer of one blob selects its key again after the body, so it succeeds.
+
+**Cost:** a larger PUT, copy or part that spans the rotation and the first pass gets 503. The command makes at least two passes, and takes at least 2 seconds, in which the gateways learn of the rotation.
 
 ## Test
 
-`TestKnownBugReencryptionMissesAPutInProgress` in `test/deletions`.
+`TestReencryptionMissesNoPutInProgress` in `test/deletions`.

@@ -8,8 +8,13 @@ import (
 	"os"
 	"slices"
 	"text/tabwriter"
+	"time"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/keyring"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/ops/reencrypt"
 )
 
@@ -49,6 +54,8 @@ func (c *dataKeyReencryptCommand) Run(ctx context.Context) error {
 		}
 	}
 	if !c.DryRun {
+		startedAt := time.Now()
+		options.RefuseFormerKeys = func() error { return refuseFormerKeys(ctx, client, startedAt) }
 		options.ResealVersion = newObjectStore(client).resealVersion
 	}
 	report, err := reencrypt.Run(ctx, client, options)
@@ -63,6 +70,17 @@ func (c *dataKeyReencryptCommand) Run(ctx context.Context) error {
 	if err == nil && !c.DryRun && len(report.Outdated) > 0 {
 		return errors.New("some versions are not re-encrypted; remove the causes above, and run the command again")
 	}
+	return err
+}
+
+// refuseFormerKeys keeps a PUT in progress from committing under a former key after the walk has passed its name.
+func refuseFormerKeys(ctx context.Context, client *metaclient.Client, startedAt time.Time) error {
+	if client.GetState().Format < model.Format4 {
+		return nil
+	}
+	// This only avoids refusals: an idle gateway learns of a rotation with its next heartbeat.
+	time.Sleep(2*wire.GatewayHeartbeatInterval - time.Since(startedAt))
+	_, err := client.Commit(ctx, indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{RefuseFormerKeys: true}})
 	return err
 }
 

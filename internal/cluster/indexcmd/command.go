@@ -345,6 +345,9 @@ type UpdateSettings struct {
 	// Open clears model.Settings.IsClosed. AdmittedAccessKey needs model.Format3 and a closed cluster.
 	Open              bool    `cbor:"55,keyasint,omitempty"`
 	AdmittedAccessKey *string `cbor:"56,keyasint,omitempty"`
+	// RefuseFormerKeys makes the index refuse new blobs under the data keys that precede the present sealing key.
+	// It is ignored before model.Format4.
+	RefuseFormerKeys bool `cbor:"271,keyasint,omitempty"`
 }
 
 // Validate returns the reason why the cluster cannot be created, or nil.

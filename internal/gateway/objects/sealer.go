@@ -66,6 +66,14 @@ func (s *sealer) start(ctx context.Context, store *Store, bucket, key string) (e
 	return err
 }
 
+// refreshKey adopts a rotation that happened while the body was read, unless a blob is already sealed.
+func (s *sealer) refreshKey(ctx context.Context, keys Keys) (err error) {
+	if s.dataKey != nil && len(s.seals) == 0 {
+		s.dataKey, err = keys.GetSealingKey(ctx)
+	}
+	return err
+}
+
 // recordCondition truncates an If-Match that is too long to equal any entity tag.
 func (s *sealer) recordCondition(condition indexcmd.Condition) {
 	const maxIfMatchSize = 64

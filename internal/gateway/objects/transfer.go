@@ -262,6 +262,9 @@ func (t *transfer) commitLastBlob(
 			return indexcmd.CommandResult{}, err
 		}
 	}
+	if err := t.sealer.refreshKey(ctx, t.store.keys); err != nil {
+		return indexcmd.CommandResult{}, err
+	}
 	buildFinalCommand := func(placement *indexcmd.PlacementProof, last ...model.BlobRef) (indexcmd.Command, error) {
 		for len(t.staging) > 0 {
 			if err := t.awaitOldestBlob(); err != nil {

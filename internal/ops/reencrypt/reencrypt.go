@@ -29,6 +29,8 @@ type Options struct {
 	// ResealVersion reads a version and replaces its blobs. If it is nil, the run only counts. It fails
 	// with model.CodePreconditionFailed if the version has changed since it was read.
 	ResealVersion func(ctx context.Context, bucket *model.Bucket, version *model.Object) error
+	// RefuseFormerKeys, unless nil, is called after the first pass, and another pass follows it.
+	RefuseFormerKeys func() error
 	// PendingKey, unless zero, replaces the sealing key in a dry run.
 	PendingKey model.DataKeyID
 	// Concurrency is the number of versions in progress. It is positive.
@@ -82,7 +84,12 @@ func Run(ctx context.Context, index indexread.Index, options Options) (*Report, 
 		if err := cmp.Or(workers.Wait(), walkErr); err != nil {
 			return nil, err
 		}
-		if p.report.Reencrypted == previous && !p.hasRemovedVersion.Load() {
+		if options.RefuseFormerKeys != nil {
+			if err := options.RefuseFormerKeys(); err != nil {
+				return nil, err
+			}
+			options.RefuseFormerKeys = nil
+		} else if p.report.Reencrypted == previous && !p.hasRemovedVersion.Load() {
 			return &p.report, nil
 		}
 		previous = p.report.Reencrypted

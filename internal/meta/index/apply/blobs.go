@@ -52,7 +52,7 @@ func (t *Transaction) linkBlobs(
 	if err := t.checkIndexSpace(); err != nil {
 		return err
 	}
-	if err := t.CheckSeals(seals); err != nil {
+	if err := t.checkNewSeals(seals); err != nil {
 		return err
 	}
 	if err := ValidateBlobList(blobs, seals, size); err != nil {

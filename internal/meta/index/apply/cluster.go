@@ -70,6 +70,9 @@ func (t *Transaction) updateSettings(command *indexcmd.UpdateSettings) error {
 	previous := t.Settings
 	t.Settings = settings
 	t.updateClosure(command)
+	if command.RefuseFormerKeys {
+		t.refuseFormerKeys()
+	}
 	t.recordResumptionTimes(&previous)
 	return nil
 }

@@ -64,6 +64,23 @@ func (t *Transaction) ActivateRestoredKey() {
 	}
 }
 
+func (t *Transaction) refuseFormerKeys() {
+	if key := t.DataKeys.KeysByID[t.DataKeys.GetSealingKey()]; key != nil && t.Format >= model.Format4 {
+		t.MinKeySequence = key.Sequence
+	}
+}
+
+// checkNewSeals also refuses a write that a re-encryption would miss.
+func (t *Transaction) checkNewSeals(seals model.Seals) error {
+	for _, seal := range seals {
+		if key := t.DataKeys.KeysByID[seal.Key]; key != nil && key.Sequence < t.MinKeySequence {
+			return model.Errorf(model.CodeUnavailable,
+				"the upload began under data key %s, which a re-encryption has replaced; repeat the request", seal.Key)
+		}
+	}
+	return t.CheckSeals(seals)
+}
+
 func (t *Transaction) storeDataKey(key model.DataKey) {
 	others := slices.DeleteFunc(slices.Clone(t.DataKeys.Keys),
 		func(other model.DataKey) bool { return other.ID == key.ID })

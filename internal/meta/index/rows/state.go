@@ -83,6 +83,8 @@ type Header struct {
 	SingleClock *SingleClock `cbor:"211,keyasint,omitempty"`
 	// ForkTime, unless zero, is the LeaderTime before the first term in which the log may have forked.
 	ForkTime int64 `cbor:"151,keyasint,omitempty"`
+	// MinKeySequence is the lowest model.DataKey.Sequence that may seal a new blob. It is stored from model.Format4.
+	MinKeySequence uint32 `cbor:"271,keyasint,omitempty"`
 }
 
 // State is the part of the index that is also held in memory. Its size does not depend on the
