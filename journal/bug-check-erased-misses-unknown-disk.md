@@ -16,7 +16,7 @@ Each disk remembers its own and the highest node ID of the lost index. An ID tha
 
 **Cost:** a disk that joined and retired after the backup needs `--wiped-unknown-disks` too.
 
-**Limits:** the disks remember only the last lost index. The ID is also overlooked once a new node has taken it and left the map again.
+[Its limits](bug-check-erased-forgets-unknown-disk.md) are partly fixed.
 
 ## Test
 

@@ -12,7 +12,7 @@ The undo took the lineage, which is that member's time, for the time of the rest
 
 ## Fix
 
-It takes the time of `finish-restore` if that is later. An unfinished restore, one before the last, and one that was finished before format 4 still have only their lineage.
+It takes the time of `finish-restore` if that is later. A restore that was finished before format 4 still has only its lineage.
 
 ## Test
 

@@ -20,6 +20,10 @@ type RestorePoint struct {
 	// Kind is valid only for the points of a RestoreChain. It is stored, from model.Format4 on, when another restore
 	// continues this one. indexread.ReadRestores sets that of the last point from model.Settings.RestoreKind.
 	Kind model.RestoreKind `cbor:"171,keyasint,omitempty"`
+	// PreviousFinishedAt is when the restore that began Lineage was finished. It follows this point if that restore
+	// was interrupted. MaxNodeID is that of the placement map. Both are stored from model.Format4.
+	PreviousFinishedAt int64        `cbor:"271,keyasint,omitempty"`
+	MaxNodeID          model.NodeID `cbor:"272,keyasint,omitempty"`
 }
 
 // RestoredChangeQuery asks whether a key was deleted or updated in place in the last one to two grace periods

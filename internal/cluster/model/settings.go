@@ -87,6 +87,19 @@ func (s Settings) IsRestoreInProgress(lineage Lineage) bool {
 	return s.IsClosed || s.NeedsSalvage(lineage)
 }
 
+// GetRestoreFinishedAt returns a time by which the last restore was finished, or zero if that preceded Format4.
+// It is not valid while NeedsSalvage is true.
+func (s Settings) GetRestoreFinishedAt() int64 {
+	finishedAt := s.CollectionResumedAt
+	if s.RestoreEndedAt != 0 && !s.IsClosed {
+		finishedAt = min(finishedAt, s.RestoreEndedAt)
+	}
+	if finishedAt <= s.Format4UpgradedAt {
+		return 0 // The upgrade sets RestoreEndedAt to its own time, however old the restore is.
+	}
+	return finishedAt
+}
+
 // HasUntrackedDescriptor reports whether the last blob of version was sealed before Format4. Only its descriptor then
 // shows whether it holds attributes that the version has lost.
 func (s Settings) HasUntrackedDescriptor(version *Object) bool {

@@ -21,6 +21,8 @@ type DescribeClusterResponse struct {
 type NodeNumbering struct {
 	OwnID model.NodeID `cbor:"1,keyasint,omitempty"`
 	MaxID model.NodeID `cbor:"2,keyasint,omitempty"`
+	// EarlierMaxID is the highest ID of the maps that were lost before this one.
+	EarlierMaxID model.NodeID `cbor:"271,keyasint,omitempty"`
 }
 
 // MethodReadFormerNumbering returns the numbering of the index that was lost before the requested lineage began.

@@ -48,6 +48,7 @@ type Checkpoint struct {
 // GetFormerNumbering returns what FormerNumbering is, or will be, in lineage.
 func (c Checkpoint) GetFormerNumbering(lineage model.Lineage) wire.NodeNumbering {
 	if c.Lineage < lineage && !c.NeedsSalvage {
+		c.Numbering.EarlierMaxID = max(c.FormerNumbering.MaxID, c.FormerNumbering.EarlierMaxID)
 		return c.Numbering
 	}
 	return c.FormerNumbering

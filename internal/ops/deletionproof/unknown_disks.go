@@ -1,16 +1,18 @@
 package deletionproof
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/ops/indexread"
 	"photostore/internal/ops/salvage"
 )
 
-// checkUnknownDisks covers the disks that joined after the backup of the last restore, and have not registered since.
+// checkUnknownDisks covers the disks that joined after the backup of a restore, and have not registered since.
 // Only the other disks remember them.
 func (c *checker) checkUnknownDisks(ctx context.Context, placementMap *ring.Map) ([]Holder, error) {
 	state := c.index.GetState()
@@ -27,7 +29,12 @@ func (c *checker) checkUnknownDisks(ctx context.Context, placementMap *ring.Map)
 		}
 		numberings[node.ID] = *numbering
 	}
-	count := salvage.CountUnknownDisks(numberings, placementMap)
+	history, settings, _, err := indexread.ReadRestores(ctx, c.index)
+	if err != nil {
+		return nil, err
+	}
+	maxRestoredID := history.GetChain(settings.InterruptedRestoreCount)[0].MaxNodeID
+	count := salvage.CountUnknownDisks(numberings, cmp.Or(maxRestoredID, placementMap.GetMaxNodeID()))
 	if count == 0 {
 		return nil, nil
 	}

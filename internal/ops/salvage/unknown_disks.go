@@ -41,7 +41,11 @@ func countUnknownDisks(numberings map[model.NodeID]wire.NodeNumbering, maxRestor
 	return count
 }
 
-// CountUnknownDisks counts the disks of the lost index that placementMap lacks. numberings has those of its nodes.
-func CountUnknownDisks(numberings map[model.NodeID]wire.NodeNumbering, placementMap *ring.Map) int {
-	return countUnknownDisks(numberings, placementMap.GetMaxNodeID())
+// CountUnknownDisks is countUnknownDisks for every lost index. numberings has those of all registered nodes.
+func CountUnknownDisks(numberings map[model.NodeID]wire.NodeNumbering, maxRestoredID model.NodeID) int {
+	merged := map[model.NodeID]wire.NodeNumbering{}
+	for id, numbering := range numberings {
+		merged[id] = wire.NodeNumbering{OwnID: numbering.OwnID, MaxID: max(numbering.MaxID, numbering.EarlierMaxID)}
+	}
+	return countUnknownDisks(merged, maxRestoredID)
 }

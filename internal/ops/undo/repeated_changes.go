@@ -1,11 +1,13 @@
 package undo
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
 	"photostore/internal/ops/indexread"
 )
 
@@ -20,20 +22,16 @@ func (u *undoer) readRestoreTime(ctx context.Context) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	finishedAt := current.Settings.CollectionResumedAt
-	if endedAt := current.Settings.RestoreEndedAt; endedAt != 0 {
-		finishedAt = min(finishedAt, endedAt)
-	}
-	if finishedAt <= current.Settings.Format4UpgradedAt {
-		finishedAt = 0 // The upgrade sets RestoreEndedAt to its own time, however old the restore is.
-	}
 	// A lineage is the time of its restore by the clock of one member, which may be slow.
-	restoredAt := max(int64(state.Lineage), finishedAt)
+	restoredAt := max(int64(state.Lineage), current.Settings.GetRestoreFinishedAt())
+	if state.Format >= model.Format4 && current.Settings.NeedsSalvage(state.Lineage) {
+		restoredAt = max(restoredAt, time.Now().UnixMilli(), targetTime+1)
+	}
 	for _, point := range slices.Backward(result.Restores.Points) {
-		if max(point.Time, point.MutationTime) <= targetTime && targetTime < restoredAt {
+		if cmp.Or(point.ForkTime, max(point.Time, point.MutationTime)) <= targetTime && targetTime < restoredAt {
 			return time.UnixMilli(restoredAt).UTC(), nil
 		}
-		restoredAt = int64(point.Lineage)
+		restoredAt = max(int64(point.Lineage), point.PreviousFinishedAt)
 	}
 	return time.Time{}, nil
 }

@@ -43,3 +43,41 @@ func TestUpgradeIsNotTakenForTheEndOfAnEarlierRestore(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, restoredAt)
 }
+
+// restoredIndex has a last restore whose lineage is 1000.
+type restoredIndex struct {
+	Index
+	points   []indexquery.RestorePoint
+	settings model.Settings
+}
+
+func (i restoredIndex) QueryAll(
+	context.Context, []indexquery.Query,
+) ([]indexquery.QueryResult, indexquery.State, error) {
+	return []indexquery.QueryResult{{Restores: &indexquery.RestoreHistory{Points: i.points}, Settings: &i.settings}},
+		indexquery.State{Lineage: 1000, Format: model.Format4}, nil
+}
+
+func TestRestoreTimeCoversEveryLostPeriod(t *testing.T) {
+	backup := []indexquery.RestorePoint{{Time: 2000}}
+	finished := model.Settings{CollectionEnabled: true, CollectionResumedAt: 9000}
+	for name, index := range map[string]restoredIndex{
+		"unfinished": {points: backup},
+		"closed": {points: backup, settings: model.Settings{
+			CollectionEnabled: true, CollectionResumedAt: 9000, IsClosed: true, RestoreEndedAt: 500,
+		}},
+		"earlier": {
+			points: []indexquery.RestorePoint{{Time: 2000}, {Time: 5000, PreviousFinishedAt: 3000}}, settings: finished,
+		},
+		"fork": {points: []indexquery.RestorePoint{{Time: 5000, ForkTime: 2000}}, settings: finished},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for targetTime, isLost := range map[int64]bool{1500: false, 2500: true, 9500: name == "unfinished"} {
+				u := undoer{Options: Options{Time: time.UnixMilli(targetTime)}, index: index}
+				restoredAt, err := u.readRestoreTime(t.Context())
+				require.NoError(t, err)
+				require.Equal(t, isLost, !restoredAt.IsZero(), "targetTime=%d", targetTime)
+			}
+		})
+	}
+}

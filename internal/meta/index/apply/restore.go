@@ -29,6 +29,7 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 		Time:         max(t.WallTime, t.LeaderTime),
 		MutationTime: min(max(t.GatewayTime, t.ChangeTime), t.LeaderTime+maxClientClockLag.Milliseconds()),
 	})
+	t.addFormat4Fields(&t.RestorePoints[len(t.RestorePoints)-1])
 	t.Lineage = max(t.Lineage+1, model.Lineage(now))
 	t.Settings.CollectionEnabled, t.Settings.IsClosed, t.Settings.AdmittedAccessKey = false, true, ""
 	t.Settings.RestoreKind = kind
@@ -52,6 +53,16 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 	}
 	t.skipIDsOfEarlierLineages()
 	t.ConfigVersion++
+}
+
+func (t *Transaction) addFormat4Fields(point *indexquery.RestorePoint) {
+	if t.Format < model.Format4 || t.PlacementMap == nil {
+		return
+	}
+	point.PreviousFinishedAt, point.MaxNodeID = t.Settings.GetRestoreFinishedAt(), t.PlacementMap.GetMaxNodeID()
+	if t.IsRestoreUnfinished() {
+		point.PreviousFinishedAt = max(point.Time, point.MutationTime) + 1
+	}
 }
 
 // recordInterruptedRestore notes whether a new restore continues an unfinished one, whose uploads the index may
