@@ -255,6 +255,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Vnodes move among equal, healthy disks](bug-busy-disks-defeat-steering.md)
 - [A restore loses the deletes and other changes that follow the backup (open)](bug-changes-after-the-backup.md)
 - [`check-erased` passed after a restore while old versions were readable](bug-check-erased-after-restore.md)
+- [`check-erased` forgot an unregistered disk](bug-check-erased-forgets-unknown-disk.md)
 - [`check-erased` ignored replaced disks](bug-check-erased-ignores-replaced-disks.md)
 - [`check-erased` missed an overwritten version that was copied back after `open`](bug-check-erased-misses-late-copy-back.md)
 - [`check-erased` missed the blobs of an interrupted PUT](bug-check-erased-misses-unfinished-put.md)
@@ -311,8 +312,10 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A restore made a failed upload current](bug-failed-upload-copied-back.md)
 - [The record of a failed write revived a deleted blob](bug-failed-write-revived-blob.md)
 - [With a data node down, a PUT that got 503 replaced the object after a restore](bug-failure-record-needs-every-owner.md)
+- [A fast follower made a new backup 20 hours old](bug-fast-follower-overstates-backup-age.md)
 - [One fast reading of the leader's clock ended `restore --until` early](bug-fast-leader-ends-restore-early.md)
 - [While a member was down, one fast member dated every upload in the future](bug-fast-member-dates-uploads.md)
+- [`finish-restore` skipped a late disk that had just registered](bug-finish-restore-skips-starting-disk.md)
 - [A backup from before the first upload lacked the first data key](bug-first-data-key-newer-than-backup.md)
 - [The test of returned space depended on the scheduler](bug-flaky-space-test.md)
 - [A flipped bit in `.flash-directories` let `check-erased` pass](bug-flipped-bit-in-flash-list.md)
@@ -368,7 +371,9 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Delete markers displaced the versions that a lifecycle rule retains](bug-markers-count-as-retained-versions.md)
 - [`member add` called a data node "too old"](bug-member-add-of-data-node.md)
 - [`check-migration` took a policy with a condition for a public one](bug-migration-conditional-policy.md)
+- [`check-migration` ignored a policy that restricts a public ACL](bug-migration-deny-policy.md)
 - [The documented migration dropped user metadata](bug-migration-dropped-metadata.md)
+- [`check-migration` overlooked a condition on `s3:GetObjectVersion`](bug-migration-get-object-version.md)
 - [`check-migration` overlooked a dropped `md5chksum`](bug-migration-ignores-dropped-checksum.md)
 - [The check of a migration rejected metadata outside ASCII](bug-migration-metadata-encoding.md)
 - [The documented migration kept the old bytes of a multipart object](bug-migration-multipart-overwrite.md)
@@ -376,6 +381,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The return from a migration overwrote the old store's objects](bug-migration-return-rewrites-originals.md)
 - [The documented migration omitted keys](bug-migration-skipped-keys.md)
 - [A migration misses a key that MinIO does not list](bug-migration-unlisted-minio-key.md)
+- [MinIO behind a proxy was not recognized](bug-minio-behind-a-proxy.md)
 - [`mirror accept` deleted last copies that `held.jsonl` had not listed](bug-mirror-accepts-unlisted-changes.md)
 - [A brief change of IgnorePublicAcls left copies public](bug-mirror-brief-acl-setting.md)
 - [A corrected clock skipped `--delete-delay`](bug-mirror-clock-step-skips-delay.md)
@@ -387,7 +393,9 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The mirror skipped an overwrite with an equal MD5 digest](bug-mirror-equal-md5.md)
 - [The mirror reported an erasure while a repeated delete still waited](bug-mirror-erasure-after-repeated-delete.md)
 - [An expiry at the destination started a full comparison](bug-mirror-expiry-starts-scan.md)
+- [The status counted a failed key several times](bug-mirror-failed-count.md)
 - [One failed part made the mirror send a whole multipart object again](bug-mirror-failed-part.md)
+- [A full destination deadlocked a hold](bug-mirror-full-destination-deadlocks-hold.md)
 - [`mirror accept` deleted an object that was listed only as `replace`](bug-mirror-held-delete.md)
 - [A private photo stayed public at the destination](bug-mirror-hidden-acl.md)
 - [A hold of the mirror dropped a change to a private ACL](bug-mirror-hold-drops-acl-change.md)
@@ -402,22 +410,32 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Without its source bucket, the mirror ignored a restore of the destination](bug-mirror-lineage-of-deleted-bucket.md)
 - [The mirror could not send long tags](bug-mirror-long-tags.md)
 - [MinIO refused the mirror's signature of a header with Unicode whitespace](bug-mirror-minio-inner-whitespace.md)
+- [`mirror accept` never ended a hold while a destination bucket was missing](bug-mirror-missing-bucket-prolongs-hold.md)
 - [A mirror was healthy without its destination bucket](bug-mirror-missing-bucket.md)
 - [Restarts multiplied the rechecks of a mirror](bug-mirror-multiplied-rechecks.md)
 - [One restore of the destination began a hold for each bucket](bug-mirror-one-restore-two-holds.md)
+- [A salvaged object above 5 GiB could not be mirrored](bug-mirror-oversized-object.md)
 - [A proxy's 404 made the mirror drop deletes](bug-mirror-proxy-404.md)
+- [The retries of a refused bucket saturated the link](bug-mirror-refused-bucket-saturates-link.md)
 - [One refused destination bucket stopped the mirror of all buckets](bug-mirror-refused-bucket.md)
+- [A refused lineage check permitted writes](bug-mirror-refused-lineage-check.md)
 - [The mirror ignored a restore of its destination](bug-mirror-restored-destination.md)
 - [A change of tags hid an emptied destination](bug-mirror-retagged-sample.md)
 - [A second hold omitted the keys that were still held](bug-mirror-second-hold.md)
+- [The correction of a shared fast clock hid the lag](bug-mirror-shared-clock-hides-lag.md)
+- [A step of a shared clock skipped `--delete-delay`](bug-mirror-shared-clock-skips-delay.md)
 - [Two mirrors shared a name](bug-mirror-shared-name.md)
 - [The mirror skipped a repeated upload, and the copy expired](bug-mirror-skipped-renewal.md)
 - [With a slow clock, the hold for a restored destination revived deleted objects](bug-mirror-slow-clock-revives-deletes.md)
 - [On a slow link, the mirror's uploads all timed out together](bug-mirror-slow-link.md)
+- [A short step of the source's clock postponed deletes by a day](bug-mirror-source-clock-postpones-deletes.md)
 - [One recheck or failed key turned off the check for an emptied destination](bug-mirror-suspended-target-check.md)
+- [Single timeouts reduced the mirror to eight transfers](bug-mirror-transfer-limit-collapses.md)
 - [The mirror could not sign metadata with Unicode spaces](bug-mirror-unicode-spaces.md)
 - [A failed key was missing from the held changes](bug-mirror-unlisted-failed-key.md)
 - [After a gap in the log, a deleted key stayed at MinIO](bug-mirror-unlisted-minio-key.md)
+- [With a directory of release 0.3.0, a gap left a deleted key at MinIO](bug-mirror-upgrade-lacks-copied-keys.md)
+- [A copy that outlasted a restore of the source was not listed](bug-mirror-upload-outlasts-restore.md)
 - [Waiting uploads of the mirror overwrote a restored destination](bug-mirror-waiting-upload-precedes-hold.md)
 - [A member without Pebble's format marker failed at every start](bug-missing-format-marker-blocks-start.md)
 - [The monitoring port kept incomplete requests for ever](bug-monitoring-port-without-timeout.md)
@@ -434,6 +452,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A data node named no cause when inodes ran out](bug-no-free-inodes.md)
 - [`version-id-marker=null` repeated versions](bug-null-version-marker.md)
 - [An old disk erased the last copies](bug-old-disk-erased-last-copies.md)
+- [An old restore blocked an undo after the upgrade](bug-old-restore-blocks-undo-after-upgrade.md)
 - [One host counted as two](bug-one-host-counted-as-two.md)
 - [One host's clock made lifecycle rules destroy new objects](bug-one-host-expires-objects.md)
 - [An overloaded gateway served clients that had left](bug-overload-serves-departed-clients.md)
@@ -447,7 +466,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The preview of a restore ignored the end of a stale backup's log](bug-preview-ignores-log-tail.md)
 - [A read-only disk never registered](bug-read-only-disk-never-registered.md)
 - [A bucket that an earlier restore had recreated got a deleted key back](bug-recreated-bucket-revives-deleted-key.md)
-- [A PUT in progress commits under the former key after `reencrypt`](bug-reencrypt-misses-put-in-progress.md)
+- [A PUT in progress committed under the former key after `reencrypt`](bug-reencrypt-misses-put-in-progress.md)
 - [`data-key reencrypt` left an object under the former key](bug-reencrypt-skips-replaced-version.md)
 - [After a re-encryption, a second restore made an overwritten version current](bug-reencrypted-copy-returns-twice.md)
 - [A re-encrypted upload returned as two versions](bug-reencrypted-upload-twice.md)
@@ -507,7 +526,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A refused second start made the running member discard its index](bug-second-start-removes-checkpoints.md)
 - [A copy onto itself differed from the manual](bug-self-copy-answers.md)
 - [A copy onto itself evaded a key's restrictions](bug-self-copy-evades-restrictions.md)
-- [A large copy onto itself outlasted the client's read timeout](bug-self-copy-outlasts-read-timeout.md)
+- [A large copy onto itself outlasts the client's read timeout (open)](bug-self-copy-outlasts-read-timeout.md)
 - [A proxy that removed a signed `Expect` header caused 403](bug-signed-expect-header.md)
 - [Two tests of slow clients failed on a machine that had carried much loopback traffic](bug-slow-client-tests-depend-on-kernel-cache.md)
 - [With one slow clock and one member down, a new backup was 20 hours old](bug-slow-clock-and-stopped-member-misreport-ages.md)
@@ -535,6 +554,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A transfer waited without a timeout for its source's verification](bug-transfer-waits-for-verification.md)
 - [The request log cut the source of a copy](bug-truncated-copy-source-in-log.md)
 - [A member with a truncated or missing table exited at every start](bug-truncated-table-never-replaced.md)
+- [A witness of an unconfirmed term fences the newer disks](bug-unconfirmed-witness-fences-newer-disks.md)
 - [A data node's metrics omitted the requests that its transport refused](bug-uncounted-transport-refusals.md)
 - [A full undo after `--deletes-only` kept an overwrite with the same MD5](bug-undo-after-deletes-only.md)
 - [An `undo` after a restore took back uploads from before its time](bug-undo-after-restore-hides-uploads.md)
@@ -544,6 +564,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`undo` kept an overwrite with the same MD5 digest](bug-undo-ignores-equal-md5.md)
 - [`undo` did not restore a key whose tags had changed often](bug-undo-keeps-damage-after-retagging.md)
 - [`undo` kept later changes of tags and ACLs](bug-undo-keeps-tags.md)
+- [An undo misjudged the period that a restore had lost](bug-undo-misjudges-lost-period.md)
 - [`undo` silently made an object private, and each rerun added a version](bug-undo-public-acl.md)
 - [An undo published an object that was private at its time](bug-undo-publishes-unknown-acl.md)
 - [`undo` silently chose the version before a removed one](bug-undo-removed-version.md)

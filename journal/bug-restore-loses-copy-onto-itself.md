@@ -9,7 +9,7 @@
 **Fix.** The gateway no longer sends `RewriteObject`. The copy writes its bytes like any other, and keeps the ETag, checksum and parts of its source.
 
 **Cost.** It takes as long as other copies: [about 240 ms instead of 5 ms](s3-copy.md) for 64 MiB. It needs N writable data nodes, and room for both sets of blobs during
-the grace period. It is still exempt from the limit of 5 GiB, and [could outlast a read timeout](bug-self-copy-outlasts-read-timeout.md).
+the grace period. It is still exempt from the limit of 5 GiB, so a client needs a timeout that fits the object.
 
 **Alternatives.** A blob without content that records only the new attributes would be faster. Salvage would have to join it with a version that may itself be
 lost, re-encrypted or collected.

@@ -27,8 +27,6 @@ type Payload struct {
 	// Authorize, unless nil, is called before each attempt to commit, once the last blob is stored.
 	// Its error is returned unchanged.
 	Authorize func() error
-	// ReportProgress, unless nil, is called on the caller's goroutine as Reader is consumed.
-	ReportProgress func()
 }
 
 // PutRequest describes a new version of a key.

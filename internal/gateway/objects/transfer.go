@@ -140,9 +140,6 @@ func (t *transfer) receiveBlob(ctx context.Context, blob *pendingBlob) (isLast b
 		var count int
 		count, err = t.payload.Reader.Read(data[filledSize:min(len(data), filledSize+hashSliceSize)])
 		filledSize += count
-		if t.payload.ReportProgress != nil {
-			t.payload.ReportProgress()
-		}
 		if filledSize-hashedSize >= hashSliceSize {
 			t.digester.addBytes(data[hashedSize:filledSize], &blob.hashing)
 			hashedSize = filledSize

@@ -193,10 +193,8 @@ func (h *Handler) storeCopy(
 	isOntoSource := put.Condition.IfVersion != 0
 	replacesSource := isOntoSource && source.object.IsNullVersion && r.bucket.Versioning != model.VersioningEnabled
 	var reader *objects.Reader
-	var keepAlive func()
 	if replacesSource && algorithm == source.object.Checksum.Algorithm && !r.asksForEncryption() {
 		put.Original, algorithm = source.object, model.ChecksumNone
-		keepAlive = h.newCopyKeepAlive(r, source.object)
 		reader, err = h.objects.OpenCopySource(r.Context(), source.object, 0, source.object.Size)
 	} else {
 		reader, err = h.openCopySource(r, source, byteRange{length: source.object.Size})
@@ -206,7 +204,6 @@ func (h *Handler) storeCopy(
 	}
 	defer reader.Close()
 	put.Payload = objects.Payload{Reader: reader, Size: source.object.Size, ChecksumAlgorithm: algorithm}
-	put.Payload.ReportProgress = keepAlive
 	if source.object.PartCount == 0 {
 		put.Payload.KnownMD5 = &source.object.MD5
 	}

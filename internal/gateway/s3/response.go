@@ -25,8 +25,6 @@ type response struct {
 	writer         http.ResponseWriter
 	status         int
 	hasFailedWrite bool
-	// hasEarlyStatus means that status 200 and the XML declaration have preceded the outcome.
-	hasEarlyStatus bool
 	// fields are the headers other than those of CORS. fieldStorage holds those of a usual download.
 	fields       []httpserver.Field
 	fieldStorage [8]httpserver.Field
@@ -100,10 +98,6 @@ func (r *response) Write(data []byte) (int, error) {
 
 // writeBody ignores write errors, which mean that the client has disconnected.
 func (r *response) writeBody(status int, contentType string, body []byte) {
-	if r.hasEarlyStatus {
-		r.finishEarlyResponse(status, body)
-		return
-	}
 	r.setHeader("Content-Type", contentType)
 	r.setCountHeader("Content-Length", int64(len(body)))
 	r.setStatus(status)
