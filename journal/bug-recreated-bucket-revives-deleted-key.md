@@ -11,6 +11,6 @@ by its creator alone, so the exception also held in every later restore.
 
 **Cost.** After an adoption, the uploads of a late disk are `absent` once the bucket has lifecycle rules, and need `copy-back --absent-keys`.
 
-**Limit.** In a bucket that the same restore has recreated, a delete by version ID of an upload that is not yet copied back leaves no trace, and the upload returns.
+A delete by version ID needed [a further fix](bug-late-disk-revives-purged-key.md).
 
 **Test.** `TestBucketThatAnEarlierRestoreRecreatedKeepsADeleteAfterTheNextRestore` in `test/salvage`.

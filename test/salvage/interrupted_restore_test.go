@@ -151,3 +151,47 @@ func TestRestoreOfAnUnfinishedResolutionCopiesTheDiscardedBranchBack(t *testing.
 	c.runDrill(c.takeBackup())
 	c.photos.RequireObject("edited", []byte("expected"))
 }
+
+func TestContinuedRestoreReturnsAnUploadWithTheContentOfAnEarlierVersion(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	versioned := c.CreateVersionedBucket("versioned")
+	c.putText(versioned, "photo", "original", "")
+	backup := c.takeBackup()
+	c.putText(versioned, "photo", "edited", "")
+	c.putText(versioned, "photo", "original", "")
+	c.wipeMembers()
+	c.Run("restore", backup)
+	c.WaitUntilSettled()
+	backup = c.takeBackup()
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForCollection("data-1")
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(3) })
+
+	c.runDrill(backup)
+	versioned.RequireObject("photo", []byte("original"))
+	require.Len(t, listVersionKeys(t, versioned), 3)
+}
+
+func TestBackupBetweenSalvageAndCopyBackReturnsAReencryptedUploadOnce(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	versioned := c.CreateVersionedBucket("versioned")
+	backup := c.takeBackup()
+	c.putText(versioned, "photo", "expected", "")
+	c.wipeMembers()
+	c.Run("restore", backup)
+	c.WaitUntilSettled()
+	c.Run("salvage")
+	backup = c.takeBackup()
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForReadiness("gateway-1")
+	c.rotateDataKey()
+	c.runReencryption()
+	c.WaitForCollection("data-1")
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(1) })
+
+	c.runDrill(backup)
+	versioned.RequireObject("photo", []byte("expected"))
+	require.Len(t, listVersionKeys(t, versioned), 1)
+}

@@ -1,7 +1,9 @@
 package salvage
 
 import (
+	"net/http"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
@@ -27,4 +29,45 @@ func TestBucketThatAnEarlierRestoreRecreatedKeepsADeleteAfterTheNextRestore(t *t
 	output := c.Run("finish-restore")
 	require.Equal(t, []string{"unrelated"}, listVersionKeys(t, albums))
 	require.NotContains(t, output, "The index lacked the buckets")
+}
+
+func TestRecreatedBucketKeepsADeleteByVersionIDWhenADiskReturnsLate(t *testing.T) {
+	c := startUnreplicatedCluster(t, 2)
+	objects := c.photos.PutRandomObjects("photo", 30, 100)
+	c.Kill("data-2")
+	c.adoptDisks("data-1")
+	c.Run("finish-restore")
+	earlyKeys := listVersionKeys(t, c.photos)
+	require.Less(t, len(earlyKeys), len(objects))
+	for key := range objects {
+		input := &s3.DeleteObjectInput{Bucket: &c.photos.Name, Key: &key}
+		marker, err := c.photos.Client.DeleteObject(t.Context(), input)
+		require.NoError(t, err)
+		input.VersionId = marker.VersionId
+		_, err = c.photos.Client.DeleteObject(t.Context(), input)
+		require.NoError(t, err)
+	}
+
+	c.startLateDisks("data-2")
+	c.Run("finish-restore")
+	require.Equal(t, earlyKeys, listVersionKeys(t, c.photos))
+	c.Run("copy-back", "--absent-keys")
+	c.photos.RequireObjects(objects)
+}
+
+func TestRestoreOfAnUnfinishedAdoptionKeepsTheDeleteOfABucket(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	c.putText(c.photos, "unrelated", "expected", "")
+	c.adoptDisks("data-1")
+	albums := c.CreateBucket("albums")
+	backup := c.takeBackup()
+	time.Sleep(1200 * time.Millisecond) // The upload follows every time that the backup records.
+	c.putText(albums, "photo", "deleted", "")
+	c.restoreBackup(backup)
+	_, err := albums.Client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: &albums.Name})
+	require.NoError(t, err)
+
+	c.Run("finish-restore")
+	require.Equal(t, http.StatusNotFound, c.getSignedStatus(albums, "photo"))
+	c.photos.RequireObject("unrelated", []byte("expected"))
 }

@@ -92,3 +92,11 @@ func (b *Bucket) IsCreatedByRecovery() bool {
 
 // SalvageCreator is Bucket.Creator of the buckets that hold the copies and receipts of salvage.
 const SalvageCreator = RecoveryCreatorPrefix + "salvage"
+
+const (
+	// RecreatedBucketCreator is Bucket.Creator of an original bucket that the copy back has created.
+	RecreatedBucketCreator = RecoveryCreatorPrefix + "copy-back"
+	// ConfirmedBucketCreator replaces it if a client may have deleted a key without leaving a delete marker:
+	// together with an earlier bucket of that name, or from Format4 on by version ID.
+	ConfirmedBucketCreator = RecoveryCreatorPrefix + "copy-back --keys"
+)

@@ -22,10 +22,9 @@ import (
 const (
 	// copyBackConcurrency is the number of keys in progress. Their commands share batches.
 	copyBackConcurrency = 256
-	// recreatedBucketCreator marks an original bucket that the index lacked.
-	recreatedBucketCreator = model.RecoveryCreatorPrefix + "copy-back"
-	// confirmedBucketCreator replaces it if a client may have deleted the bucket, and with it the keys' history.
-	confirmedBucketCreator = model.RecoveryCreatorPrefix + "copy-back --keys"
+
+	recreatedBucketCreator = model.RecreatedBucketCreator
+	confirmedBucketCreator = model.ConfirmedBucketCreator
 )
 
 // ObjectName is a key in an original bucket.
@@ -235,6 +234,16 @@ func (c *copier) readTarget(
 	if target.versions, err = indexread.ReadKey(ctx, c.index, bucket, name.Key); err != nil {
 		return nil, target, err
 	}
+	if bucket != nil && bucket.Creator == recreatedBucketCreator && len(target.versions) == 0 {
+		// A delete by version ID may have changed Creator since the bucket was cached.
+		current, err := indexread.FindBucket(ctx, c.index, name.Bucket)
+		if err != nil {
+			return nil, target, err
+		}
+		if current != nil && current.ID == bucket.ID {
+			bucket = current
+		}
+	}
 	hasClients := !c.index.GetState().IsClosed || c.hasAdmittedKey
 	if bucket == nil {
 		bucket = &model.Bucket{Name: name.Bucket, Creator: recreatedBucketCreator, Versioning: model.VersioningEnabled}
@@ -263,6 +272,9 @@ func (c *copier) readTarget(
 // and no lifecycle rule can have removed the marker of a client's DELETE. uploads are oldest first.
 func (c *copier) hasEveryDeleteMarker(bucket *model.Bucket, uploads []*model.Object) bool {
 	point := c.chain.FindPoint(getWrittenAt(uploads[len(uploads)-1]))
+	if c.lastRestoredID == 0 && point.LastID != 0 {
+		return false // An adoption sets recreatedBucketCreator although clients may have deleted a bucket of that name.
+	}
 	return bucket.Creator == recreatedBucketCreator && len(bucket.Lifecycle) == 0 &&
 		(bucket.ID == 0 || uint64(bucket.ID) > point.LastID)
 }

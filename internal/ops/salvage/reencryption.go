@@ -127,8 +127,11 @@ func inferReplacedSalts(uploads []*upload, hasEqualContent func(first, second *u
 func (s *salvager) findResealedVersions(
 	ctx context.Context, found *upload, indexed []*model.Object,
 ) ([]*model.Object, error) {
+	// A restore that continues another has the uploads only up to the other's time.
+	point := s.history.GetLastPoint()
+	point.Time = s.findRestorePoint(found).Time
 	for {
-		versions := found.listResealedVersions(indexed, s.history.GetLastPoint())
+		versions := found.listResealedVersions(indexed, point)
 		if len(versions) == 0 {
 			return nil, nil
 		}

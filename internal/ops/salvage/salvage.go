@@ -306,7 +306,7 @@ func (s *salvager) salvageUpload(
 	if !wasSalvaged {
 		isDone, err = hasReceipt(ctx, s.buckets, checkedReceipts...)
 		if !isDone && err == nil {
-			isDone, err = s.isSalvagedUnderAnotherSeal(ctx, found, name)
+			isDone, err = s.isSalvagedUnderAnotherSeal(ctx, found, name, salvagedVersions)
 		}
 		if isDone && s.Writer != nil && len(found.reencryptions) > 0 {
 			err = writeReceipts(ctx, s.buckets, writtenReceipts)

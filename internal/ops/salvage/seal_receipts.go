@@ -3,6 +3,7 @@ package salvage
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"photostore/internal/cluster/model"
 )
@@ -45,7 +46,9 @@ func (s *salvager) listSealReceiptKeys(found *upload, name ObjectName) (keys []s
 }
 
 // isSalvagedUnderAnotherSeal is false for a dropped upload, which may be the copy that the receipts stand for.
-func (s *salvager) isSalvagedUnderAnotherSeal(ctx context.Context, found *upload, name ObjectName) (bool, error) {
+func (s *salvager) isSalvagedUnderAnotherSeal(
+	ctx context.Context, found *upload, name ObjectName, salvagedVersions []*model.Object,
+) (bool, error) {
 	if found.last == nil || found.isDropped() {
 		return false, nil
 	}
@@ -61,8 +64,23 @@ func (s *salvager) isSalvagedUnderAnotherSeal(ctx context.Context, found *upload
 			return false, err
 		}
 		if !isMatched {
+			if s.hasPendingCopy(salvagedVersions, reencryption.ReplacedSalvageID) {
+				return true, nil
+			}
 			keys = append(keys, formatSaltKey(saltPrefix, name, reencryption.ReplacedSalt))
 		}
 	}
 	return hasReceipt(ctx, s.buckets, keys...)
+}
+
+// hasPendingCopy reports whether an interrupted restore has left the upload with id among salvagedVersions, without
+// a header for which CopyBack leaves it there. repairVersions gives that version its bytes.
+func (s *salvager) hasPendingCopy(salvagedVersions []*model.Object, id string) bool {
+	chain := s.history.GetChain(s.interruptedRestoreCount)
+	return id != "" && slices.ContainsFunc(salvagedVersions, func(version *model.Object) bool {
+		hasHeader := func(name string) bool { return findHeader(version, name) != "" }
+		return findHeader(version, idHeader) == id && uint64(version.Version) > chain[0].LastID &&
+			uint64(version.Version) <= s.history.GetLastPoint().LastID &&
+			!slices.ContainsFunc([]string{failureHeader, incompleteHeader, supersededHeader, droppedHeader}, hasHeader)
+	})
 }

@@ -163,11 +163,15 @@ func (t *Transaction) checkLifecycleSize(bucket *model.Bucket) error {
 }
 
 func (t *Transaction) storeBucket(bucket *model.Bucket) {
+	t.writeBucket(bucket)
+	t.recordBucketChange(bucket.Name)
+}
+
+func (t *Transaction) writeBucket(bucket *model.Bucket) {
 	t.editConfig()
 	t.chargeBucket(bucket)
 	t.AddBucket(bucket)
 	t.changedBuckets[bucket.Name] = struct{}{}
-	t.recordBucketChange(bucket.Name)
 }
 
 // openBucket returns a bucket that did not change after the batch's known index.

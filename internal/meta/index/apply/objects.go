@@ -244,6 +244,9 @@ func (t *Transaction) deleteObject(
 	// A delete that finds nothing is a change too: a late write must not land after it.
 	t.recordKeyChange(key.ObjectKey)
 	t.recordCondition(key, command.Condition, command.Version)
+	if !addsMarker && !command.IsLost {
+		t.recordDeleteWithoutMarker(key.bucket)
+	}
 	switch {
 	case addsMarker && (row != nil || !isConditional):
 		return t.addVersion(key, &model.Object{Key: key.Key, IsDeleteMarker: true}), nil

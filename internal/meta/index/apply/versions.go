@@ -101,6 +101,17 @@ func (t *Transaction) recordRemovedDelete(key keyState, removed *rows.Version) {
 	}
 }
 
+// recordDeleteWithoutMarker tells the copy back that a key which a recreated bucket lacks may have been deleted.
+// It records no change of the bucket, because no client can observe one (invariant I6).
+func (t *Transaction) recordDeleteWithoutMarker(bucket *model.Bucket) {
+	if t.Format < model.Format4 || bucket.Creator != model.RecreatedBucketCreator {
+		return
+	}
+	edited := *bucket
+	edited.Creator = model.ConfirmedBucketCreator
+	t.writeBucket(&edited)
+}
+
 // recordNullVersionRemoval maintains rows.TableMovedNullVersion, and precedes the removal of a noncurrent version.
 func (t *Transaction) recordNullVersionRemoval(key keyState, removed *rows.Version) {
 	if t.Format < model.Format4 || !removed.IsNullVersion {
