@@ -9,7 +9,7 @@ then reported nothing about that version. A version that became noncurrent was c
 
 **Fix.** It merges the tables as a listing of versions does: by bucket, by key, and newest first. A version keeps its position in that order. `check-erased`, `undo` and the copy back of a restore already used that listing.
 
-**Cost.** The cursor has a new encoding. If leadership passes from a member of an earlier release during a walk, the command fails and must be run again. If it passes to one, the walk starts over, and counts some versions twice.
+**Limit.** The cursor has a new encoding, so the fix applies only to a walk that begins at format 4. At first it applied to every walk, which [broke walks during an upgrade](bug-manifest-walk-fails-in-a-mixed-group.md).
 
 **Test.** `TestManifestWalkVisitsEachMovedVersionOnce` in `internal/meta/index`.
 

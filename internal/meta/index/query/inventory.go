@@ -99,36 +99,86 @@ func encodeManifestCursor(bucket model.BucketID, row *rows.Version) []byte {
 	return append(binary.BigEndian.AppendUint64(cursor, uint64(row.Version)), row.Key...)
 }
 
-// decodeManifestCursor returns zero values for an empty cursor. A cursor of release 0.3.0 or earlier is a row key,
-// which starts with its table.
+// decodeManifestCursor returns zero values for an empty cursor.
 func decodeManifestCursor(cursor []byte) (target indexcmd.ObjectKey, version model.VersionID, err error) {
 	if len(cursor) == 0 {
 		return target, 0, nil
 	}
-	if len(cursor) < manifestCursorHeaderSize || cursor[0] != 0 {
+	if len(cursor) < manifestCursorHeaderSize {
 		return target, 0, model.Errorf(model.CodeInvalidArgument,
-			"the cursor is from a metadata node of another release; run the command again")
+			"the cursor has %d bytes, expected at least %d", len(cursor), manifestCursorHeaderSize)
 	}
 	target.Bucket = model.BucketID(binary.BigEndian.Uint64(cursor))
 	target.Key = string(cursor[manifestCursorHeaderSize:])
 	return target, model.VersionID(binary.BigEndian.Uint64(cursor[8:])), nil
 }
 
-// readManifests reads up to Limit rows: by bucket, by key, and newest first. A version keeps its position in that
-// order when it becomes current or noncurrent. The cursor names the last row that was read.
+// manifestPageBuilder collects the rows of one page.
+type manifestPageBuilder struct {
+	query               *indexquery.ManifestsQuery
+	page                indexquery.ManifestPage
+	rowCount, blobCount int
+}
+
+func (b *manifestPageBuilder) addRow(bucketName string, row *rows.Version) {
+	if !row.IsDeleteMarker && !model.IsInternalBucket(bucketName) {
+		manifest := indexquery.Manifest{Bucket: bucketName, Key: row.Key, Version: row.Version, Blobs: row.Blobs}
+		b.page.Manifests = append(b.page.Manifests, manifest)
+		if b.query.IncludeSeals {
+			b.page.Seals = append(b.page.Seals, row.Seals)
+		}
+	}
+	b.rowCount++
+	b.blobCount += len(row.Blobs)
+}
+
+func (b *manifestPageBuilder) isFull() bool {
+	return b.rowCount == min(b.query.Limit, maxInventoryCount) || b.blobCount >= maxInventoryCount
+}
+
+// readManifests reads up to Limit rows. Any member may serve any page, and releases before model.Format4 know only
+// the table order. So the format selects the order of the first page, and the cursor that of the others: a row key
+// starts with its table, and a result of encodeManifestCursor with 0.
 func (v *View) readManifests(query *indexquery.ManifestsQuery) (*indexquery.ManifestPage, error) {
 	if query.Limit <= 0 {
 		return nil, model.Errorf(model.CodeInvalidArgument, "the limit is %d, expected a positive number", query.Limit)
 	}
+	isTableOrder := v.Format < model.Format4
+	if len(query.Cursor) > 0 {
+		isTableOrder = query.Cursor[0] != 0
+	}
+	if isTableOrder {
+		return v.readManifestsInTableOrder(query), nil
+	}
+	return v.readManifestsInKeyOrder(query)
+}
+
+// readManifestsInTableOrder reads the current versions and then all others, so a walk can miss or repeat a version
+// that moves between the tables. The cursor is the key of the next row.
+func (v *View) readManifestsInTableOrder(query *indexquery.ManifestsQuery) *indexquery.ManifestPage {
+	builder := manifestPageBuilder{query: query}
+	for key, value := range v.ScanVersions(query.Cursor) {
+		if builder.isFull() {
+			builder.page.Next = slices.Clone(key)
+			break
+		}
+		target := rows.DecodeObjectKey(key)
+		builder.addRow(v.BucketsByID[target.Bucket].Name, v.DecodeVersion(target.Key, value, rows.Table(key[0])))
+	}
+	return &builder.page
+}
+
+// readManifestsInKeyOrder reads by bucket, by key, and newest first. A version keeps its position in that
+// order when it becomes current or noncurrent. The cursor names the last row that was read.
+func (v *View) readManifestsInKeyOrder(query *indexquery.ManifestsQuery) (*indexquery.ManifestPage, error) {
 	after, afterVersion, err := decodeManifestCursor(query.Cursor)
 	if err != nil {
 		return nil, err
 	}
-	page := new(indexquery.ManifestPage)
-	rowCount, blobCount := 0, 0
+	builder := manifestPageBuilder{query: query}
 	for _, id := range slices.Sorted(maps.Keys(v.BucketsByID)) {
 		name := v.BucketsByID[id].Name
-		if id < after.Bucket || page.Next != nil || model.IsInternalBucket(name) {
+		if id < after.Bucket || builder.isFull() || model.IsInternalBucket(name) {
 			continue
 		}
 		cursor := v.OpenVersionCursor(id, "", true)
@@ -139,21 +189,13 @@ func (v *View) readManifests(query *indexquery.ManifestsQuery) (*indexquery.Mani
 		}
 		for ; cursor.IsValid(); cursor.Advance() {
 			row := cursor.ReadRow()
-			if !row.IsDeleteMarker {
-				manifest := indexquery.Manifest{Bucket: name, Key: row.Key, Version: row.Version, Blobs: row.Blobs}
-				page.Manifests = append(page.Manifests, manifest)
-				if query.IncludeSeals {
-					page.Seals = append(page.Seals, row.Seals)
-				}
-			}
-			rowCount++
-			blobCount += len(row.Blobs)
-			if rowCount == min(query.Limit, maxInventoryCount) || blobCount >= maxInventoryCount {
-				page.Next = encodeManifestCursor(id, row)
+			builder.addRow(name, row)
+			if builder.isFull() {
+				builder.page.Next = encodeManifestCursor(id, row)
 				break
 			}
 		}
 		cursor.Close()
 	}
-	return page, nil
+	return &builder.page, nil
 }
