@@ -32,6 +32,9 @@ func DescribeMirrors(now time.Time, reports []model.MirrorReport) []statusapi.Mi
 			HeldCount: report.HeldCount, HoldReason: report.HoldReason, LastError: report.LastError,
 			ErasedUntil: time.UnixMilli(report.ErasedUntil).UTC(), RecheckCount: report.RecheckCount,
 		}
+		if mirror.ErasedUntil.Sub(now) >= mirrorTimeout { // A fast clock has dated it, so it would cover later deletes.
+			mirror.ErasedUntil = time.UnixMilli(0).UTC()
+		}
 		if report.IsScanning {
 			mirror.Scan = &statusapi.MirrorScan{DoneCount: report.ScannedCount, ObjectCount: report.ObjectCount}
 		}

@@ -10,6 +10,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus"
 )
 
 // maxClockSampleAge is the age of a member's last reading at which it has missed two polls.
@@ -58,10 +59,14 @@ func (h *clockHistory) estimateOffset(now time.Time, addresses ...string) time.D
 	return time.Duration(clock.earliest-now.UnixMilli()) * time.Millisecond
 }
 
+// estimateGroupTime counts only the voters, as pollClocks does.
+func (h *clockHistory) estimateGroupTime(now time.Time, status consensus.Status) time.Time {
+	return now.Add(h.estimateOffset(now, status.Voters...))
+}
+
 // readMemberTime returns the time by which the index has dated the reports of mirrors.
 func (n *node) readMemberTime() time.Time {
-	now := time.Now()
-	return now.Add(n.clocks.estimateOffset(now, n.group.GetStatus().Members...))
+	return n.clocks.estimateGroupTime(time.Now(), n.group.GetStatus())
 }
 
 // runFollowerClockPolls keeps the history for the election that follows the leader's stop.

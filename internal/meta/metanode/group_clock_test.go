@@ -9,6 +9,7 @@ import (
 
 	"photostore/internal/cluster/arrivals"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus"
 	"photostore/test/knownbug"
 )
 
@@ -110,4 +111,13 @@ func TestKnownBugFastClockWinsWithoutAThirdReading(t *testing.T) {
 			knownbug.ExpectFailure(t, violation)
 		})
 	}
+}
+
+func TestClockOffsetIgnoresLearners(t *testing.T) {
+	now := time.Now()
+	var history clockHistory
+	history.samples.Store("voter", clockSample{now.UnixMilli(), now})
+	history.samples.Store("learner", clockSample{now.Add(-time.Hour).UnixMilli(), now})
+	status := consensus.Status{Members: []string{"voter", "learner"}, Voters: []string{"voter"}}
+	require.Equal(t, now, history.estimateGroupTime(now, status))
 }

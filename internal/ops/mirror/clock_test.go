@@ -111,3 +111,19 @@ func TestHoldIsDatedByTheLaterClock(t *testing.T) {
 		})
 	})
 }
+
+// A write of the state after the last current page of the log makes the step exceed state.FollowedAt.
+func TestStartAtTheUnixEpochKeepsTheLogPosition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		time.Sleep(time.Minute)
+		require.NoError(t, m.queue.updateState(func(*state, *update) {}))
+		s.changeSource("photo", "content")
+		m.queue.clock.hostOffset.Store(15_000 - time.Now().UnixMilli())
+		require.NoError(t, m.prepareBuckets(t.Context()))
+		m.queue.clock.hostOffset.Store(0)
+		stored, _ := m.queue.getState()
+		require.Zero(t, stored.Position.Index, "the mirror has not read the entry")
+	})
+}

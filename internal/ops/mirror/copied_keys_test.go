@@ -48,3 +48,20 @@ func TestUpgradedMirrorRecordsItsCopiedKeys(t *testing.T) {
 		s.runLocked(func() { require.Empty(t, s.destination) })
 	})
 }
+
+// Release 0.3.0 drops HasCopiedKeys, and deletes a copy without its row.
+func TestUpgradeAfterARollbackErasesTheDeletedCopiedKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		name := objectName{Bucket: "photos", Key: "Qz7kX2wV/b9Lm4RtY"}
+		s, m, stop := startMockMirror(t, 0)
+		require.NoError(t, m.queue.updateState(func(stored *state, u *update) {
+			u.setRow(name.encodeRowKey(rowCopied), true)
+			stored.HasCopiedKeys = false
+		}))
+		stop()
+		m, stop = s.startMirror(t, m.Directory, 0)
+		defer stop()
+		time.Sleep(4 * logReadDuration)
+		require.NotContains(t, readQueueFiles(t, m), name.Key)
+	})
+}

@@ -157,3 +157,46 @@ func TestFullDestinationDoesNotProlongAnAcceptedHold(t *testing.T) {
 		s.runLocked(func() { require.Equal(t, s.source, s.destination) })
 	})
 }
+
+func TestDeleteEndsIfBothSitesLackTheBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _, stop := startMockMirror(t, 0)
+		defer stop()
+		s.setTargetLineage("1")
+		s.changeAndWait("photo", "content")
+		s.runLocked(func() { s.isSourceBucketDeleted, s.interceptRequest = true, respondNoSuchBucket })
+		s.changeAndWait("photo", "")
+		time.Sleep(time.Minute)
+		s.runLocked(func() { require.Zero(t, s.report.PendingCount+s.report.FailedCount+s.report.RecheckCount) })
+	})
+}
+
+func TestHeldReplacementsDoNotBlockHeldDeletesAtAFullDestination(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		replaceObjects := func(content string) {
+			for index := range 10 { // They outnumber the workers of laneHeld and laneScan.
+				s.changeSource(fmt.Sprint("photo", index), content)
+			}
+		}
+		replaceObjects("original")
+		s.changeAndWait("obsolete", "content")
+		require.NoError(t, m.beginHold("a test"))
+		replaceObjects("overwritten")
+		time.Sleep(2 * logReadDuration)
+		s.changeAndWait("obsolete", "")
+		s.runLocked(func() {
+			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+				isFull := isUpload(request) && s.destination["obsolete"] != ""
+				if isFull {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				}
+				return isFull
+			}
+		})
+		require.NoError(t, AcceptSource(m.Directory))
+		time.Sleep(time.Minute)
+		s.runLocked(func() { require.Equal(t, s.source, s.destination) })
+	})
+}

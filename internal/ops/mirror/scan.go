@@ -48,14 +48,14 @@ type keyPage struct {
 }
 
 func (m *mirror) listScanPage(ctx context.Context, name string, cursor scanCursor) (keyPage, error) {
+	if cursor.Phase == phaseCopiedKeys {
+		return m.queue.listCopiedKeys(name, cursor.After)
+	}
 	if stored, _ := m.queue.getState(); cursor.OnlyRecordsKeys && stored.Buckets[name].TargetLineage != "" {
 		return keyPage{}, nil // recordCopy would write no row.
 	}
 	if cursor.Phase == phaseSource {
 		return m.listSourceKeys(ctx, name, cursor.After)
-	}
-	if cursor.Phase == phaseCopiedKeys {
-		return m.queue.listCopiedKeys(name, cursor.After)
 	}
 	page, err := m.destination.listKeys(ctx, m.Buckets[name], cursor.After, model.MaxListCount)
 	if getErrorCode(err) == string(model.CodeNoSuchBucket) && m.canSkipMissingTarget(ctx, name) {
@@ -82,8 +82,8 @@ func (m *mirror) scanPage(name string, cursor scanCursor, page keyPage) error {
 	}
 	switch {
 	case page.nextKey != "":
-	case cursor.OnlyRecordsKeys:
-		next.Phase = phaseDone
+	case cursor.Phase == phaseSource && cursor.OnlyRecordsKeys:
+		next.Phase = phaseCopiedKeys // A rollback to release 0.3.0 leaves the rows of the keys that it deletes.
 	case cursor.Phase == phaseSource && !cursor.IsFirstCopy:
 		next.Phase = phaseDestination
 	case cursor.Phase == phaseDestination:

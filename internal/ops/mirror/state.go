@@ -74,7 +74,7 @@ type scanCursor struct {
 	Number int `cbor:"4,keyasint,omitempty"`
 	// IsFirstCopy means that the destination bucket was empty when the scan began.
 	IsFirstCopy bool `cbor:"5,keyasint,omitempty"`
-	// OnlyRecordsKeys means that the scan compares nothing, and only writes the rows of kind rowCopied.
+	// OnlyRecordsKeys means that the scan compares nothing, and only updates the rows of kind rowCopied.
 	OnlyRecordsKeys bool `cbor:"6,keyasint,omitempty"`
 }
 

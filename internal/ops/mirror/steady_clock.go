@@ -57,7 +57,7 @@ func (q *queue) recordClocks(s *state) {
 	}
 	q.clock.stepTotal.Add(stepSize)
 	for _, progress := range []*int64{&s.FollowedAt, &s.ErasedUntil, &s.ScanCoversAfter} {
-		*progress = max(0, *progress-stepSize)
+		*progress = max(min(*progress, 1), *progress-stepSize) // prepareBuckets takes zero for a new queue.
 	}
 	if _, oldestSequence := decodeTaskKey(q.floors[laneChanges]); oldestSequence <= previous.StepSequence {
 		stepSize += previous.StepSize

@@ -188,6 +188,11 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 		if attempt >= maxAttempts && !isOverload(err) || s.isWaitingForSpace(err) && s.isSourceAccepted() {
 			return result, err
 		}
+		// After the hold, they wait for a worker of laneHeld.
+		if stored, counts := s.queue.getState(); stored.HoldReason == "" && counts.TaskCounts[laneHeld] > 0 &&
+			s.existsAtSource && isOverload(err) {
+			return result, err
+		}
 		s.mayBeEqual = true
 		_ = wait.Sleep(ctx, backoff.Advance(minRetryDelay, maxAttemptDelay)) // The next attempt reports the end of ctx.
 		s.awaitStores(ctx, s.name.Bucket)
@@ -203,10 +208,14 @@ func (s *keySync) isWaitingForSpace(err error) bool {
 func (m *mirror) awaitStores(ctx context.Context, bucket string) {
 	_, _, _ = m.probes.Do(bucket, func() (any, error) {
 		return nil, m.repeatUntilSuccess(ctx, func() error {
-			if _, err := m.Index.Resolve(ctx, "", bucket, "", model.LatestVersion); err != nil {
+			resolution, err := m.Index.Resolve(ctx, "", bucket, "", model.LatestVersion)
+			if err != nil {
 				return fmt.Errorf("read the source: %w", err)
 			}
-			_, err := m.destination.listKeys(ctx, m.Buckets[bucket], "", 1)
+			_, err = m.destination.listKeys(ctx, m.Buckets[bucket], "", 1)
+			if resolution.Bucket == nil && getErrorCode(err) == string(model.CodeNoSuchBucket) {
+				return nil // repairTarget creates no bucket that the source lacks.
+			}
 			if isRefusal(err) && !isOverload(err) && m.canListOtherTarget(ctx, bucket) {
 				m.refusedBuckets.Store(bucket, true)
 				return nil
@@ -247,7 +256,9 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 		return 0, err
 	}
 	// A deletion in a missing bucket needs no write. guardWrites repeats the check before any write.
-	if err := s.requireRecentLineage(ctx, s.name.Bucket); err != nil && getStatus(err) != http.StatusNotFound {
+	if err := s.requireRecentLineage(ctx, s.name.Bucket); getStatus(err) == http.StatusNotFound {
+		s.mayBeEqual = true
+	} else if err != nil {
 		return 0, err
 	}
 	// A hold begins before the stored lineage changes.

@@ -1,0 +1,39 @@
+package index
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/controller"
+	"photostore/test/knownbug"
+)
+
+// checkStoppedMirror corrects a shared clock that is an hour fast after a mirror's last report. It returns an error
+// if, after elapsed, the status claims that the mirror has sent a delete that followed the correction.
+func checkStoppedMirror(t *testing.T, elapsed time.Duration) error {
+	f := newFixture(t, 1)
+	f.advanceTime(time.Hour, time.Hour)
+	f.requireCommit(indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{
+		Report: model.MirrorReport{Name: "second", ErasedUntil: f.now.UnixMilli()}, UsesSourceClock: true,
+	}})
+	f.now = f.now.Add(-time.Hour)
+	deletedAt := f.now.Add(time.Minute)
+	f.advanceTime(elapsed, 30*time.Second)
+	if erasedUntil := controller.DescribeMirrors(f.now, f.ListMirrors())[0].ErasedUntil; erasedUntil.After(deletedAt) {
+		return fmt.Errorf("ErasedUntil is %s, which covers the unsent delete of %s", erasedUntil, deletedAt)
+	}
+	return nil
+}
+
+func TestMirrorReportFromTheFutureProvesNoErasure(t *testing.T) {
+	require.NoError(t, checkStoppedMirror(t, 30*time.Minute))
+}
+
+func TestKnownBugStoppedMirrorCoversLaterDeletesAfterAClockCorrection(t *testing.T) {
+	knownbug.ExpectFailure(t, checkStoppedMirror(t, 2*time.Hour))
+}
