@@ -129,24 +129,7 @@ func TestResolutionOfAnUnfinishedRollbackCopiesNothingBack(t *testing.T) {
 func TestRestoreOfAnUnfinishedResolutionCopiesTheDiscardedBranchBack(t *testing.T) {
 	c := startUnreplicatedCluster(t, 1)
 	c.putText(c.photos, "edited", "outdated", "")
-	c.putText(c.photos, "unrelated", "deleted", "")
-	c.Terminate("meta-1")
-	oldDisk := c.SnapshotDisk("meta-1")
-	c.Start("meta-1")
-	c.WaitForReadiness(c.listAllNames()...)
-	c.putText(c.photos, "edited", "expected", "")
-	c.WaitForGracePeriods(1) // The data node learns of this branch from its heartbeats.
-	c.Terminate("data-1", "gateway-1")
-	c.RollBackDisk("meta-1", oldDisk)
-	c.Start("meta-1")
-	c.WaitForReadiness("meta-1")
-	c.Run("member", "confirm")
-	c.Start("gateway-1")
-	c.AddNodes(harness.RoleData, 1) // A commit needs a data node as its witness.
-	harness.WaitUntil(t, func() error { return c.photos.DeleteObject(t.Context(), "unrelated") })
-	c.Start("data-1")
-	c.waitForFence()
-	c.Run("member", "resolve", "meta-1")
+	c.resolveForkWithLaterDelete(func() { c.putText(c.photos, "edited", "expected", "") })
 
 	c.runDrill(c.takeBackup())
 	c.photos.RequireObject("edited", []byte("expected"))
@@ -194,4 +177,44 @@ func TestBackupBetweenSalvageAndCopyBackReturnsAReencryptedUploadOnce(t *testing
 	c.runDrill(backup)
 	versioned.RequireObject("photo", []byte("expected"))
 	require.Len(t, listVersionKeys(t, versioned), 1)
+}
+
+// resolveForkWithLaterDelete is resolveForkAfter with a delete on the kept branch that follows writeLostBranch.
+func (c *testCluster) resolveForkWithLaterDelete(writeLostBranch func()) {
+	c.putText(c.photos, "unrelated", "deleted", "")
+	c.Terminate("meta-1")
+	oldDisk := c.SnapshotDisk("meta-1")
+	c.Start("meta-1")
+	c.WaitForReadiness(c.listAllNames()...)
+	writeLostBranch()
+	c.WaitForGracePeriods(1) // The data node learns of this branch from its heartbeats.
+	c.Terminate("data-1", "gateway-1")
+	c.RollBackDisk("meta-1", oldDisk)
+	c.Start("meta-1")
+	c.WaitForReadiness("meta-1")
+	c.Run("member", "confirm")
+	c.Start("gateway-1")
+	c.AddNodes(harness.RoleData, 1) // A commit needs a data node as its witness.
+	harness.WaitUntil(c.t, func() error { return c.photos.DeleteObject(c.t.Context(), "unrelated") })
+	c.Start("data-1")
+	c.waitForFence()
+	c.Run("member", "resolve", "meta-1")
+}
+
+func TestContinuedResolutionReturnsAnUploadWithTheContentOfAnEarlierVersion(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	versioned := c.CreateVersionedBucket("versioned")
+	c.putText(versioned, "photo", "original", "")
+	c.resolveForkWithLaterDelete(func() {
+		c.putText(versioned, "photo", "edited", "")
+		c.putText(versioned, "photo", "original", "")
+	})
+	backup := c.takeBackup()
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForCollection("data-1")
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(3) })
+
+	c.runDrill(backup)
+	versioned.RequireObject("photo", []byte("original"))
 }

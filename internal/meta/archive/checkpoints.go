@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,7 +36,7 @@ func (f *follower) runCheckpoints(ctx context.Context, current *chain) {
 	}
 	var backoff wait.Backoff
 	wait.RunSteps(ctx, f.checkpointWakeups, func() time.Duration {
-		f.applyRetention()
+		f.applyRetention(ctx)
 		// The absolute value keeps a clock that was wrong from postponing the checkpoint.
 		if delay := f.CheckpointInterval - time.Since(time.UnixMilli(f.checkpointAt.Load())).Abs(); delay > 0 {
 			return min(delay, retentionInterval)
@@ -49,10 +50,15 @@ func (f *follower) runCheckpoints(ctx context.Context, current *chain) {
 	})
 }
 
-func (f *follower) applyRetention() {
+func (f *follower) applyRetention(ctx context.Context) {
+	cutoff := time.Now().Add(-f.Retention)
+	if err := verifyRetainedCheckpoint(ctx, f.Directory, cutoff); err != nil {
+		f.Logger.Warn("keeping the expired files, because the checkpoint after them is not verified", "error", err)
+		return
+	}
 	f.filesMutex.Lock()
 	defer f.filesMutex.Unlock()
-	if err := removeExpiredFiles(f.Directory, time.Now().Add(-f.Retention)); err != nil {
+	if err := removeExpiredFiles(f.Directory, cutoff); err != nil {
 		f.Logger.Warn("the archive has damaged or expired files", "error", err)
 	}
 }
@@ -168,4 +174,30 @@ func (c *chain) listPathsBefore(kept storedCheckpoint) (paths []string) {
 		paths = append(paths, joinNumberedPath(c.directory, segmentPrefix, starts[0]))
 	}
 	return paths
+}
+
+// verifyRetainedCheckpoint reads the newest checkpoint up to cutoff, unless it is the oldest of the archive.
+func verifyRetainedCheckpoint(ctx context.Context, archiveDirectory string, cutoff time.Time) error {
+	numbers, err := listNumbers(archiveDirectory, chainPrefix)
+	if err != nil {
+		return err
+	}
+	var checkpoints []storedCheckpoint
+	for _, number := range numbers {
+		if stored := loadChain(archiveDirectory, number); stored.recordDamage == nil {
+			checkpoints = append(checkpoints, stored.checkpoints...)
+		}
+	}
+	for index, kept := range slices.Backward(checkpoints) {
+		if index > 0 && !kept.createdAt.After(cutoff) {
+			if _, err := os.Stat(filepath.Join(kept.directory, checksumsRecordName)); errors.Is(err, os.ErrNotExist) {
+				return nil // Release 0.3.0 wrote no checksums, and its checkpoints must expire too.
+			}
+			scrub := verifier{
+				current: map[string]verifiedFile{}, scrubNumber: 1, scrubDeadline: time.Now().Add(math.MaxInt64),
+			}
+			return scrub.verifyCheckpoint(ctx, kept.directory)
+		}
+	}
+	return nil
 }

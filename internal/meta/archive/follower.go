@@ -124,7 +124,7 @@ func (f *follower) openNewestChain(ctx context.Context) (*chain, error) {
 	if err := os.RemoveAll(filepath.Join(f.Directory, partialName)); err != nil {
 		return nil, err
 	}
-	f.applyRetention()
+	f.applyRetention(ctx)
 	switch newest := loadChain(f.Directory, f.record.NewestChain); {
 	case newest.recordDamage != nil:
 		f.Logger.Error("starting again from a new checkpoint", "cause", newest.recordDamage)

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -78,4 +79,28 @@ func TestKnownBugArchiveCannotRestoreToItsEndBeforeTheCheckpointAfterAGap(t *tes
 	f.runSeconds(1)
 	_, err := f.restoreIndex(f.directory, time.Time{})
 	knownbug.ExpectFailure(t, err)
+}
+
+func TestRetentionKeepsTheCheckpointBeforeADamagedOne(t *testing.T) {
+	f := newFixture(t, 7)
+	f.runSeconds(4)
+	f.addCheckpoint()
+	checkpoints := loadChain(f.directory, 1).checkpoints
+	paths, err := filepath.Glob(filepath.Join(checkpoints[1].directory, "index", "MANIFEST-*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	var archiver follower
+	archiver.Directory, archiver.Logger = f.directory, slog.New(slog.DiscardHandler)
+	archiver.Retention = time.Since(getTestTime(60_000))
+	flipBitAndApplyRetention := func() {
+		content := readFile(t, paths[0])
+		content[0] ^= 1
+		require.NoError(t, os.WriteFile(paths[0], content, fileMode))
+		archiver.applyRetention(t.Context())
+	}
+
+	flipBitAndApplyRetention()
+	require.DirExists(t, checkpoints[0].directory)
+	flipBitAndApplyRetention()
+	require.NoDirExists(t, checkpoints[0].directory)
 }

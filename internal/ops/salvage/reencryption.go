@@ -128,8 +128,10 @@ func (s *salvager) findResealedVersions(
 	ctx context.Context, found *upload, indexed []*model.Object,
 ) ([]*model.Object, error) {
 	// A restore that continues another has the uploads only up to the other's time.
-	point := s.history.GetLastPoint()
-	point.Time = s.findRestorePoint(found).Time
+	point, uploadPoint := s.history.GetLastPoint(), s.findRestorePoint(found)
+	if point.Time = uploadPoint.Time; uploadPoint.Kind == model.RestoreUnknown {
+		point.Time = uploadPoint.ForkTime
+	}
 	for {
 		versions := found.listResealedVersions(indexed, point)
 		if len(versions) == 0 {
