@@ -40,6 +40,9 @@ type Object struct {
 	ModifiedAt int64
 	// SharesDate means that another object of the same second has been current under Key. It needs Format4.
 	SharesDate bool
+	// HiddenDate, unless zero, is the highest date among the deleted objects of Key, in seconds since the Unix epoch.
+	// It is set only if it exceeds ModifiedAt and PromotedAt, and needs Format4.
+	HiddenDate int64
 	// PromotedAt, unless zero, is when the removal of a newer version last made this one current. It needs Format4.
 	PromotedAt     int64
 	IsDeleteMarker bool
@@ -75,6 +78,9 @@ type VersionOrigin struct {
 	Predecessor VersionID
 	// UndoTarget is the time to which an undo returned the key, in milliseconds since the Unix epoch, or zero.
 	UndoTarget int64
+	// TimeOffset is Object.ModifiedAt minus the time of the write, in milliseconds. It is positive if the previous
+	// version came from a faster clock, and is set even if IsKnown is not.
+	TimeOffset int64
 }
 
 // IsDirectSuccessor reports whether the version certainly replaced the object with the ID older, and not

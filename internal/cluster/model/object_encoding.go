@@ -33,6 +33,8 @@ const (
 	flagSharedDate
 	flagHistory
 	flagFirstVersion
+	flagHiddenDate
+	flagTimeOffset
 	flagLimit
 )
 
@@ -77,6 +79,9 @@ func (o *Object) AppendManifest(data []byte) []byte {
 		data = binary.AppendUvarint(data, uint64(o.Origin.Predecessor))
 		data = binary.AppendUvarint(data, uint64(o.Origin.UndoTarget))
 	}
+	if flags&flagTimeOffset != 0 {
+		data = binary.AppendUvarint(data, uint64(o.Origin.TimeOffset))
+	}
 	if flags&flagHistory != 0 {
 		data = o.History.appendEncoding(data)
 	}
@@ -85,6 +90,9 @@ func (o *Object) AppendManifest(data []byte) []byte {
 	}
 	if flags&flagFirstVersion != 0 {
 		data = binary.AppendUvarint(data, uint64(o.FirstVersion))
+	}
+	if flags&flagHiddenDate != 0 {
+		data = binary.AppendUvarint(data, uint64(o.HiddenDate))
 	}
 	if flags&flagChecksum != 0 {
 		data = appendBytes(append(data, byte(o.Checksum.Algorithm)), o.Checksum.Value)
@@ -162,6 +170,8 @@ func (o *Object) computeFlags() (flags uint64) {
 	setFlag(flagPromoted, o.PromotedAt != 0)
 	setFlag(flagHistory, o.History != nil)
 	setFlag(flagFirstVersion, o.FirstVersion != 0)
+	setFlag(flagHiddenDate, o.HiddenDate != 0)
+	setFlag(flagTimeOffset, o.Origin.TimeOffset != 0)
 	return flags
 }
 
@@ -197,6 +207,9 @@ func (o *Object) readSummary(key string, reader *fieldReader) (format byte, flag
 			IsKnown: true, Predecessor: VersionID(reader.readUvarint()), UndoTarget: int64(reader.readUvarint()),
 		}
 	}
+	if flags&flagTimeOffset != 0 {
+		o.Origin.TimeOffset = int64(reader.readUvarint())
+	}
 	if flags&flagHistory != 0 {
 		o.History = reader.readAttributeHistory()
 	}
@@ -217,6 +230,9 @@ func (o *Object) DecodeManifest(key string, data []byte) error {
 	}
 	if flags&flagFirstVersion != 0 {
 		o.FirstVersion = VersionID(reader.readUvarint())
+	}
+	if flags&flagHiddenDate != 0 {
+		o.HiddenDate = int64(reader.readUvarint())
 	}
 	if flags&flagChecksum != 0 {
 		o.Checksum.Algorithm = ChecksumAlgorithm(reader.readFixed(1)[0])

@@ -17,6 +17,7 @@ func listSampleObjects() []Object {
 		{Key: "partly sealed", Size: 1, Blobs: []BlobRef{blob, blob}, Seals: Seals{{}, {Key: 7, Salt: [16]byte{8}}}},
 		{Key: "overwritten", SharesDate: true},
 		{Key: "linked", FirstVersion: 7},
+		{Key: "after a fast clock", HiddenDate: 1_760_000_000, Origin: VersionOrigin{TimeOffset: 3000}},
 		{Key: "promoted", ModifiedAt: 1_750_000_000_000, PromotedAt: 1_760_000_000_000},
 		{Key: "marker", Version: 7, IsDeleteMarker: true, ModifiedAt: -1},
 		{

@@ -28,8 +28,8 @@ func (c readConditions) evaluate(object *model.Object) (isModified bool, err err
 		if date == modifiedAt {
 			return c.isLatest && object.SharesDate
 		}
-		// A date between the version's own and its promotion comes from a newer version that was deleted.
-		return modifiedAt > date || (c.isLatest && date <= object.PromotedAt/1000)
+		// A later date, up to PromotedAt or HiddenDate, may come from another version that was deleted.
+		return modifiedAt > date || (c.isLatest && date <= max(object.PromotedAt/1000, object.HiddenDate))
 	}
 	if c.ifMatch != "" {
 		if !matchETagList(c.ifMatch, object) {

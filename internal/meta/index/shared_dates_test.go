@@ -51,3 +51,41 @@ func TestNewObjectDoesNotInheritTheDateOfADeletedOne(t *testing.T) {
 	f.requireCommit(buildDelete(bucket, "photo", model.LatestVersion))
 	require.Equal(t, f.now.Unix(), f.commitWithClockOffset(0, f.buildPut(bucket, "photo")).Unix())
 }
+
+func TestNewObjectsRecordTheLaterDateOfADeletedOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	deletedDate := f.commitWithClockOffset(time.Hour, f.buildPut(bucket, "photo"))
+	f.requireCommit(buildDelete(bucket, "photo", model.LatestVersion))
+	for range 2 {
+		f.requireCommit(f.buildPut(bucket, "photo"))
+		require.Equal(t, deletedDate.Unix(), f.resolveObject("photos", "photo", model.LatestVersion).HiddenDate)
+	}
+	f.requireCommit(f.buildPut(bucket, "other"))
+	require.Zero(t, f.resolveObject("photos", "other", model.LatestVersion).HiddenDate)
+}
+
+func TestRemovalOfAMarkerRecordsTheLaterDateOfARemovedVersion(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled})
+	f.requireCommit(f.buildPut(bucket, "photo"))
+	marker := f.requireCommit(buildDelete(bucket, "photo", model.LatestVersion))
+	removedDate := f.commitWithClockOffset(time.Hour, f.buildPut(bucket, "photo"))
+	f.requireCommit(buildDelete(bucket, "photo", f.resolveObject("photos", "photo", model.LatestVersion).Version))
+	f.requireCommit(buildDelete(bucket, "photo", marker.Version))
+	require.Equal(t, removedDate.Unix(), f.resolveObject("photos", "photo", model.LatestVersion).HiddenDate)
+}
+
+func TestOverwriteOfAFutureDateRecordsTheTimeOfTheWrite(t *testing.T) {
+	t.Parallel()
+	for _, settings := range []model.Bucket{{Name: "photos"}, {Name: "photos", Versioning: model.VersioningEnabled}} {
+		f := newFixture(t, 1)
+		bucket := f.createBucket(settings)
+		f.commitWithClockOffset(time.Hour, f.buildPut(bucket, "photo"))
+		f.requireCommit(f.buildPut(bucket, "photo"))
+		object := f.resolveObject("photos", "photo", model.LatestVersion)
+		require.Equal(t, f.now.UnixMilli(), object.ModifiedAt-object.Origin.TimeOffset)
+	}
+}

@@ -46,6 +46,16 @@ func TestVersionIsHeldFromTheTimeOfItsSuccessor(t *testing.T) {
 	}
 }
 
+func TestVersionIsHeldFromTheWriteOfAMarkerWithAFutureDate(t *testing.T) {
+	origin := model.VersionOrigin{IsKnown: true, Predecessor: 1, TimeOffset: 580}
+	history := indexread.KeyHistory{
+		{Version: 2, ModifiedAt: 600, IsDeleteMarker: true, Origin: origin}, {Version: 1, ModifiedAt: 600},
+	}
+	subtractTimeOffsets([]indexread.KeyHistory{history})
+	require.Equal(t, 2, countHeldVersions(history, 25, false))
+	require.Zero(t, countHeldVersions(history, 15, false))
+}
+
 func TestVersionIsHeldFromItsOwnTimeIfItsSuccessorMayBeGone(t *testing.T) {
 	for name, origin := range map[string]model.VersionOrigin{
 		"removed delete marker": {IsKnown: true},

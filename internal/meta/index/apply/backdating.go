@@ -119,6 +119,7 @@ func (t *Transaction) backdateObject(command *indexcmd.PutObject) (result indexc
 	object.Version = model.VersionID(command.Upload)
 	object.IsNullVersion, object.ModifiedAt = successor.IsNullVersion, successor.ModifiedAt
 	object.Origin = model.VersionOrigin{IsKnown: successor.Origin.IsKnown, Predecessor: successor.Origin.Predecessor}
+	object.Origin.TimeOffset = successor.Origin.TimeOffset
 	if object.IsNullVersion {
 		t.scheduleBlobDeletion(object.Blobs...)
 	} else {

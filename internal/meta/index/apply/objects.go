@@ -129,9 +129,11 @@ var errNoSuchKey = model.Errorf(model.CodeNoSuchKey, "the key does not exist")
 func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.CommandResult {
 	object.Version, object.ModifiedAt = model.VersionID(t.assignID()), t.selectVersionTime(key)
 	object.PromotedAt, object.SharesDate = 0, t.isDateShared(key, object)
+	object.HiddenDate = t.findLaterHiddenDate(key, object)
 	object.History = object.History.CopyForSharedBlobs()
 	object.IsNullVersion = key.bucket.Versioning != model.VersioningEnabled
 	t.recordOrigin(key, object)
+	object.Origin.TimeOffset = object.ModifiedAt - t.batch.time
 	var replaced *rows.Version
 	if object.IsNullVersion {
 		replaced = t.findKeyVersion(key, model.NullVersion)
@@ -291,6 +293,7 @@ func (t *Transaction) removeVersion(key keyState, row *rows.Version) {
 	t.deleteHistoryRow(key.ObjectKey, next)
 	if t.Format >= model.Format4 && row.Version > next.Version {
 		next.PromotedAt = max(t.batch.time, row.ModifiedAt, row.PromotedAt)
+		next.HiddenDate = t.findLaterHiddenDate(key, &next.Object)
 	}
 	if t.Format >= model.Format4 && key.current != nil {
 		next.SharesDate = next.SharesDate || hasSameDate(&next.Object, &key.current.Object)

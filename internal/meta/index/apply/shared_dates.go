@@ -18,6 +18,18 @@ func (t *Transaction) isDateShared(key keyState, object *model.Object) bool {
 	return date <= t.MaxHiddenDate && t.ReadHiddenDate(key.ObjectKey).MatchesKey(key.ObjectKey, date)
 }
 
+// findLaterHiddenDate returns model.Object.HiddenDate for an object that is about to become the current one of key.
+func (t *Transaction) findLaterHiddenDate(key keyState, object *model.Object) int64 {
+	date := max(object.ModifiedAt, object.PromotedAt) / millisecondsPerSecond
+	if t.Format < model.Format4 || date >= t.MaxHiddenDate {
+		return 0
+	}
+	if hiddenDate := t.ReadHiddenDate(key.ObjectKey).GetDate(key.ObjectKey); hiddenDate > date {
+		return hiddenDate
+	}
+	return 0
+}
+
 func hasSameDate(first, second *model.Object) bool {
 	return first.ModifiedAt/millisecondsPerSecond == second.ModifiedAt/millisecondsPerSecond
 }

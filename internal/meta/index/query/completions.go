@@ -6,8 +6,11 @@ import "photostore/internal/meta/index/rows"
 func (v *View) findOldestCompletion() (oldest int64) {
 	for _, value := range v.ScanPrefix(rows.TableUnlistedUpload.EncodePrefix()) {
 		completed := rows.DecodeRecord[rows.Upload](&v.Reader, value).Upload.Completed
-		if completed != nil && (oldest == 0 || completed.ModifiedAt < oldest) {
-			oldest = completed.ModifiedAt
+		if completed == nil {
+			continue
+		}
+		if completedAt := completed.ModifiedAt - completed.Origin.TimeOffset; oldest == 0 || completedAt < oldest {
+			oldest = completedAt
 		}
 	}
 	return oldest
