@@ -85,3 +85,38 @@ func TestErasureCheckFindsATagRemovedBeforeFormat4(t *testing.T) {
 	cluster.Run("data-key", "reencrypt")
 	require.Empty(t, listBuckets(removedBefore, "--versions-gone=0s"))
 }
+
+func TestErasureCheckIgnoresATagAddedBeforeFormat4(t *testing.T) {
+	oldBinary := os.Getenv("PHOTOSTORE_TEST_BINARY_0_3_0")
+	if oldBinary == "" {
+		t.Skip("set PHOTOSTORE_TEST_BINARY_0_3_0 to the binary of release 0.3.0")
+	}
+	t.Parallel()
+	cluster, key := startOldCluster(t, oldBinary), new("photo")
+	uploadTags := map[*harness.Bucket]*string{
+		cluster.CreateBucket("added"): nil, cluster.CreateBucket("sealed"): new("state=pending"),
+		cluster.CreateVersionedBucket("versioned"): nil, // The index keeps its former tags.
+	}
+	for bucket, tagging := range uploadTags {
+		_, err := bucket.Client.PutObject(t.Context(),
+			&s3.PutObjectInput{Bucket: &bucket.Name, Key: key, Body: strings.NewReader("content"), Tagging: tagging})
+		require.NoError(t, err)
+		_, err = bucket.Client.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{
+			Bucket: &bucket.Name, Key: key,
+			Tagging: &types.Tagging{TagSet: []types.Tag{{Key: new("state"), Value: new("pending")}}},
+		})
+		require.NoError(t, err)
+	}
+	upgradeAllNodes(cluster)
+	waitForNewestFormat(t, cluster)
+	cluster.WaitUntilSettled()
+	for bucket := range uploadTags {
+		_, err := bucket.Client.DeleteObjectTagging(t.Context(),
+			&s3.DeleteObjectTaggingInput{Bucket: &bucket.Name, Key: key})
+		require.NoError(t, err)
+	}
+	time.Sleep(10 * time.Millisecond) // The index has times in milliseconds.
+	holders := cluster.ListErasureHolders(time.Now(), "--versions-gone=0s")
+	require.Subset(t, holders, []string{"bucket:sealed", "bucket:versioned"})
+	require.NotContains(t, holders, "bucket:added")
+}

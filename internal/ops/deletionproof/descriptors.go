@@ -41,6 +41,7 @@ func (c *checker) checkFormat(ctx context.Context) ([]Holder, error) {
 }
 
 // searchKeys fails only if the index does not answer. It ends with the first unreadable descriptor of a bucket.
+// It also corrects TagsReplacedAt in keys.
 func (s *descriptorSearch) searchKeys(ctx context.Context, bucket string, keys []indexread.KeyHistory) error {
 	if s.settings.Format4Generation == 0 || s.readErr != nil {
 		return nil
@@ -52,17 +53,40 @@ func (s *descriptorSearch) searchKeys(ctx context.Context, bucket string, keys [
 		}
 	}
 	versions, err := indexread.ResolveVersions(ctx, s.index, lookups)
+	if err != nil {
+		return err
+	}
+	s.discardAssumedSealedTags(keys, versions)
 	versions = slices.DeleteFunc(versions, func(version *model.Object) bool {
 		return version == nil || !s.settings.HasUntrackedDescriptor(version)
 	})
-	if err != nil || len(versions) == 0 {
-		return err
+	if len(versions) == 0 {
+		return nil
 	}
 	held, err := salvage.FindRemovedAttributes(ctx, s.index, versions)
 	if s.readErr = err; len(held) > 0 {
 		s.heldCount, s.example = s.heldCount+len(held), cmp.Or(s.example, held[0].Key)
 	}
 	return ctx.Err()
+}
+
+// discardAssumedSealedTags limits TagsReplacedAt to the former tags in the index, unless the last blob has
+// model.Format4. The index assumes that an older blob holds every tag that its version had at the upgrade.
+// versions has one element, which may be nil, for each version in keys.
+func (s *descriptorSearch) discardAssumedSealedTags(keys []indexread.KeyHistory, versions []*model.Object) {
+	for _, history := range keys {
+		for index, version := range versions[:len(history)] {
+			if version == nil || !version.History.HasRemovedSealedTag() {
+				continue
+			}
+			lastIndex := len(version.Blobs) - 1
+			if lastIndex < 0 || version.Blobs[lastIndex].ID.GetGeneration() < s.settings.Format4Generation {
+				indexed := model.AttributeHistory{Former: version.History.Former}
+				history[index].TagsReplacedAt = indexed.GetTagsReplacedAt()
+			}
+		}
+		versions = versions[len(history):]
+	}
 }
 
 // takeHolders ends the search of a bucket.

@@ -37,6 +37,11 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 			if err := c.applyUploadTimes(ctx, bucket.Name, keys); err != nil {
 				return err
 			}
+			if !holdsCopies {
+				if err := descriptors.searchKeys(ctx, bucket.Name, keys); err != nil {
+					return err
+				}
+			}
 			for _, history := range keys {
 				if c.hasLostDeletes {
 					backdateRepeatedChanges(history, c.Before.UnixMilli())
@@ -47,10 +52,7 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 			}
 			keyCount += len(keys)
 			c.OnProgress("searched %d keys of %s for old versions", keyCount, bucket.Name)
-			if holdsCopies {
-				return nil
-			}
-			return descriptors.searchKeys(ctx, bucket.Name, keys)
+			return nil
 		})
 		if err != nil {
 			return nil, fmt.Errorf("list the versions of %s: %w", bucket.Name, err)
