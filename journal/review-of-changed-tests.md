@@ -77,6 +77,9 @@ Sending the FIN with the last bytes still missed it in 12 of 120. With 250,000 b
 
 ## Limits that remain
 
+- Since ade8f5b, `TestUndoKeepsADeleteThatWasRepeatedAfterARestore` needs a second undo, to a later time, to return a key that was deleted after `open`. The review found that weaker.
+  The former assertion contradicted the known-bug test for the same state of the index, and the changelog lists the cost.
+- The index's reference model also replaces attributes with the product's own function.
 - The simulation's leader neither stores a commit's witness on data nodes nor compares signed dates. Other tests cover both, without its random schedules.
 - The backdating tests of the index now run on format 4 only.
 - The signing date test lost the case in which a fast clock steps back and the write succeeds. That write now gets 503, which is a recorded cost.
