@@ -112,6 +112,29 @@ func TestHoldIsDatedByTheLaterClock(t *testing.T) {
 	})
 }
 
+func TestDowntimeIsTheLesserAdvanceOfTheTwoClocks(t *testing.T) {
+	const downtime = time.Minute
+	// Each case has the offsets of the host's clock at the stop and at the start. The source's clock is correct.
+	for _, offsets := range [][2]time.Duration{
+		{time.Hour, time.Hour}, {-time.Hour, -time.Hour}, {-time.Hour, time.Hour}, {-time.Hour, 0}, {0, time.Hour},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var stored state
+			runMirror := func(hostOffset time.Duration) int64 {
+				var q queue
+				q.clock.hostOffset.Store(hostOffset.Milliseconds())
+				q.clock.recordSourceTime(time.Now().UnixMilli())
+				q.clock.startSteadyClock(stored.Clock)
+				q.recordClocks(&stored)
+				return q.clock.readSteadyTime()
+			}
+			stoppedAt := runMirror(offsets[0])
+			time.Sleep(downtime)
+			require.Equal(t, downtime.Milliseconds(), runMirror(offsets[1])-stoppedAt, "offsets=%v", offsets)
+		})
+	}
+}
+
 // A write of the state after the last current page of the log makes the step exceed state.FollowedAt.
 func TestStartAtTheUnixEpochKeepsTheLogPosition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

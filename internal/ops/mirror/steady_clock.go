@@ -19,11 +19,18 @@ type clockState struct {
 	// StepSize must be subtracted from task.ChangedAfter of the tasks up to StepSequence.
 	StepSize     int64  `cbor:"4,keyasint,omitempty"`
 	StepSequence uint64 `cbor:"5,keyasint,omitempty"`
+	// IsHostAhead means that LatestTime is the host's reading, and EarliestTime the source's.
+	IsHostAhead bool `cbor:"6,keyasint,omitempty"`
 }
 
 // startSteadyClock continues from stored. It adds only the downtime that both wall clocks show.
 func (c *boundedClock) startSteadyClock(stored clockState) {
-	c.steadyOrigin.Store(&steadyOrigin{stored.SteadyTime + max(0, c.readEarliest()-stored.LatestTime), time.Now()})
+	hostTime, sourceTime := stored.EarliestTime, stored.LatestTime
+	if stored.IsHostAhead {
+		hostTime, sourceTime = sourceTime, hostTime
+	}
+	downtime := max(0, min(c.readHostTime()-hostTime, c.readSourceTime()-sourceTime))
+	c.steadyOrigin.Store(&steadyOrigin{stored.SteadyTime + downtime, time.Now()})
 }
 
 // readSteadyTime measures Config.DeleteDelay. It begins as Unix time, and ignores every step of a wall clock.
@@ -48,6 +55,7 @@ func (q *queue) recordClocks(s *state) {
 	previous, current := s.Clock, &s.Clock
 	current.SteadyTime = q.clock.readSteadyTime()
 	current.EarliestTime, current.LatestTime = q.clock.readEarliest(), q.clock.readLatest()
+	current.IsHostAhead = q.clock.readHostTime() > q.clock.readSourceTime()
 	elapsed := current.SteadyTime - previous.SteadyTime
 	decrease := previous.EarliestTime - current.EarliestTime
 	stepSize, latestStepSize := elapsed+decrease, elapsed+previous.LatestTime-current.LatestTime

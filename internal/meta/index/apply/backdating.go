@@ -113,6 +113,10 @@ func (t *Transaction) backdateObject(command *indexcmd.PutObject) (result indexc
 	if successor == nil || dependsOnKey(command.Condition, command.Source.Version, successor.IsNullVersion) {
 		return result, errNotBackdatable
 	}
+	upload, err := t.findActiveUpload(indexcmd.UploadRef{Target: key.ObjectKey, ID: command.Upload})
+	if err != nil {
+		return result, err
+	}
 	if err := t.linkUploadedBlobs(key.ObjectKey, command.Upload, object, command.Placement); err != nil {
 		return result, err
 	}
@@ -122,6 +126,7 @@ func (t *Transaction) backdateObject(command *indexcmd.PutObject) (result indexc
 	object.Origin.TimeOffset = successor.Origin.TimeOffset
 	if object.IsNullVersion {
 		t.scheduleBlobDeletion(object.Blobs...)
+		t.recordDiscardedPut(upload)
 	} else {
 		if t.Format >= model.Format4 {
 			object.SharesDate = true // It has the time of its successor.

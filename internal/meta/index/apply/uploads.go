@@ -211,12 +211,17 @@ func (t *Transaction) abortUpload(ref indexcmd.UploadRef) error {
 
 // discardUpload removes an upload that has become no object.
 func (t *Transaction) discardUpload(upload *rows.Upload) {
+	t.recordDiscardedPut(upload)
+	t.removeUpload(upload)
+}
+
+// recordDiscardedPut makes `photostore check-erased` wait for the blobs of an internal upload.
+func (t *Transaction) recordDiscardedPut(upload *rows.Upload) {
 	if upload.Upload.IsInternal && t.Format >= model.Format4 {
 		now := max(t.batch.time, t.LeaderTime) + 1
 		t.Settings.PutDiscardedAt = max(t.Settings.PutDiscardedAt, now)
 		t.Settings.MaxDiscardedPutAge = max(t.Settings.MaxDiscardedPutAge, now-upload.Upload.CreatedAt)
 	}
-	t.removeUpload(upload)
 }
 
 // removeUpload removes an upload with its remaining parts and staged blobs, and releases their blobs.
