@@ -241,6 +241,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [After `open --key`, the admitted key's conditional writes got 503](bug-admitted-key-conditional-write.md)
 - [No alert fired for an archive that stopped in its first 30 minutes](bug-alert-misses-young-archive.md)
 - [The archive cannot restore to its end after a gap (open)](bug-archive-end-after-a-gap.md)
+- [The archive removed its last intact checkpoint](bug-archive-expires-last-intact-checkpoint.md)
 - [The refusal of a damaged archive named nothing that could be restored](bug-archive-refusal-without-remedy.md)
 - [`aws s3 sync` omits a file after a gateway dies behind HAProxy](bug-aws-sync-omits-files.md)
 - [A backdated version landed below earlier writes](bug-backdated-too-far.md)
@@ -257,9 +258,11 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`check-erased` passed after a restore while old versions were readable](bug-check-erased-after-restore.md)
 - [`check-erased` forgot an unregistered disk](bug-check-erased-forgets-unknown-disk.md)
 - [`check-erased` ignored replaced disks](bug-check-erased-ignores-replaced-disks.md)
+- [`check-erased` missed the blobs of a backdated PUT](bug-check-erased-misses-backdated-put.md)
 - [`check-erased` missed an overwritten version that was copied back after `open`](bug-check-erased-misses-late-copy-back.md)
 - [`check-erased` missed the blobs of an interrupted PUT](bug-check-erased-misses-unfinished-put.md)
 - [`check-erased` missed a disk that joined after the backup](bug-check-erased-misses-unknown-disk.md)
+- [After an upgrade, `check-erased` named a tag that no blob held](bug-check-erased-names-unsealed-tag.md)
 - [`check-erased` skipped an archive behind a symbolic link](bug-check-erased-skips-linked-archive.md)
 - [`check-stop` allowed stopping the last source](bug-check-stop-allowed-last-source.md)
 - [After a kill during its start, a member called its intact index corrupt](bug-checkpoint-without-manifest.md)
@@ -275,7 +278,9 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Acknowledged conditional uploads were not copied back](bug-conditional-upload-not-copied-back.md)
 - [Writes behind nginx deadlocked at the connection limit](bug-confirmations-deadlock-at-connection-limit.md)
 - [A hung console showed an old outage, with a new time](bug-console-shows-old-outage.md)
+- [A backup between salvage and the copy back returned a re-encrypted upload twice](bug-continued-restore-duplicates-reencryption.md)
 - [A continued restore took the kind of the restore that continued it](bug-continued-restore-loses-its-kind.md)
+- [A continued restore lost an upload with the bytes of an earlier version](bug-continued-restore-loses-reverted-edit.md)
 - [Fifteen contradictions in the manual](bug-contradictions-in-the-manual.md)
 - [finish-restore copied nothing back after salvage and collection on](bug-copy-back-skipped.md)
 - [A backup or snapshot stayed with a source whose disk had become very slow](bug-copy-stays-with-slow-member.md)
@@ -333,6 +338,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A full receiver blocked a retirement](bug-full-receiver-blocked-retirement.md)
 - [A full spool truncated downloads and failed uploads](bug-full-spool-truncates-downloads.md)
 - [One fast clock hid the age of all later backups](bug-future-backup-time.md)
+- [`check-erased` passed over a delete marker with a future date](bug-future-date-passes-check-erased.md)
 - [A gateway that started before its members kept using another cluster](bug-gateway-keeps-wrong-cluster.md)
 - [A member hung after a failed fsync](bug-hang-after-failed-sync.md)
 - [HAProxy could not return an object with many metadata fields](bug-haproxy-header-count.md)
@@ -353,10 +359,12 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [copy-back --keys published private objects](bug-keys-publish-private-copy.md)
 - [copy-back --keys replaced a version with an older one](bug-keys-revert-newer-version.md)
 - [After a fork, a late disk revived deleted versions](bug-late-disk-after-fork.md)
+- [A late disk revived a purged key in a recreated bucket](bug-late-disk-revives-purged-key.md)
 - [A request that had waited for the gateway looked new](bug-late-request-dates.md)
 - [Restoring an older and then a newer backup destroyed a multipart object](bug-later-backup-drops-salvaged-copies.md)
 - [A leader's wrong clock misreported the backup's age](bug-leader-clock-misreports-backup-age.md)
 - [A learner blocked the replacement of a corrupt index, and stopped uploads](bug-learner-blocks-the-group.md)
+- [A learner's clock changed a mirror's lag](bug-learner-clock-misreports-mirror.md)
 - [A learner counted toward the majority that rules out a rollback](bug-learner-confirms-a-term.md)
 - [A client's edit widened a lifecycle rule to the whole bucket](bug-lifecycle-filter-without-and.md)
 - [Limits of the signature protocols](bug-limits-of-signatures.md)
@@ -366,8 +374,10 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A failed sync on a metadata node could lose its error text](bug-lost-sync-error.md)
 - [Damage to one member's older write-ahead log made the data nodes delete acknowledged objects](bug-lost-write-ahead-log.md)
 - [A power loss turned the check of the manifest off](bug-manifest-size-lost-at-power-loss.md)
+- [A walk of all manifests failed while the members ran two releases](bug-manifest-walk-fails-in-a-mixed-group.md)
 - [A walk of all manifests missed a version that became current](bug-manifest-walk-misses-a-promoted-version.md)
 - [A slow fetch of the placement map was repeated without end](bug-map-fetch-repeated-without-end.md)
+- [A version that a marker's removal promoted passed the date conditions of a removed one](bug-marker-removal-gives-stale-304.md)
 - [Delete markers displaced the versions that a lifecycle rule retains](bug-markers-count-as-retained-versions.md)
 - [`member add` called a data node "too old"](bug-member-add-of-data-node.md)
 - [`check-migration` took a policy with a condition for a public one](bug-migration-conditional-policy.md)
@@ -385,18 +395,23 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`mirror accept` deleted last copies that `held.jsonl` had not listed](bug-mirror-accepts-unlisted-changes.md)
 - [A brief change of IgnorePublicAcls left copies public](bug-mirror-brief-acl-setting.md)
 - [A corrected clock skipped `--delete-delay`](bug-mirror-clock-step-skips-delay.md)
+- [A constant skew lengthened `--delete-delay` at each restart](bug-mirror-constant-skew-drops-downtime.md)
 - [After a correction of the mirror's fast clock, the lag read 0 s and `check-erased` passed](bug-mirror-corrected-clock-hides-lag.md)
 - [The status overcounted delayed deletes](bug-mirror-delayed-count.md)
 - [A delete skipped `--delete-delay`](bug-mirror-delete-delay.md)
+- [Deletes stayed pending after both sites had removed the bucket](bug-mirror-delete-in-removed-bucket.md)
 - [A restart without a bucket hid its unsent deletes](bug-mirror-dropped-bucket.md)
 - [The mirror deleted the last copy of an object that the source had lost](bug-mirror-drops-last-copy.md)
+- [A start with the clock at 1970 skipped the log](bug-mirror-epoch-clock-skips-log.md)
 - [The mirror skipped an overwrite with an equal MD5 digest](bug-mirror-equal-md5.md)
 - [The mirror reported an erasure while a repeated delete still waited](bug-mirror-erasure-after-repeated-delete.md)
 - [An expiry at the destination started a full comparison](bug-mirror-expiry-starts-scan.md)
 - [The status counted a failed key several times](bug-mirror-failed-count.md)
 - [One failed part made the mirror send a whole multipart object again](bug-mirror-failed-part.md)
 - [A full destination deadlocked a hold](bug-mirror-full-destination-deadlocks-hold.md)
+- [A full destination stalls a hold's comparison until `mirror accept`](bug-mirror-full-destination-stalls-comparison.md)
 - [`mirror accept` deleted an object that was listed only as `replace`](bug-mirror-held-delete.md)
+- [Held replacements blocked the held deletes at a full destination](bug-mirror-held-replacements-block-deletes.md)
 - [A private photo stayed public at the destination](bug-mirror-hidden-acl.md)
 - [A hold of the mirror dropped a change to a private ACL](bug-mirror-hold-drops-acl-change.md)
 - [A hold of the mirror listed every private object](bug-mirror-hold-lists-private-objects.md)
@@ -421,6 +436,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A refused lineage check permitted writes](bug-mirror-refused-lineage-check.md)
 - [The mirror ignored a restore of its destination](bug-mirror-restored-destination.md)
 - [A change of tags hid an emptied destination](bug-mirror-retagged-sample.md)
+- [A rollback left a deleted key in the queue](bug-mirror-rollback-keeps-deleted-key.md)
 - [A second hold omitted the keys that were still held](bug-mirror-second-hold.md)
 - [The correction of a shared fast clock hid the lag](bug-mirror-shared-clock-hides-lag.md)
 - [A step of a shared clock skipped `--delete-delay`](bug-mirror-shared-clock-skips-delay.md)
@@ -429,6 +445,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [With a slow clock, the hold for a restored destination revived deleted objects](bug-mirror-slow-clock-revives-deletes.md)
 - [On a slow link, the mirror's uploads all timed out together](bug-mirror-slow-link.md)
 - [A short step of the source's clock postponed deletes by a day](bug-mirror-source-clock-postpones-deletes.md)
+- [A forward step of both clocks shortens `--delete-delay` if the mirror is down](bug-mirror-step-during-downtime.md)
 - [One recheck or failed key turned off the check for an emptied destination](bug-mirror-suspended-target-check.md)
 - [Single timeouts reduced the mirror to eight transfers](bug-mirror-transfer-limit-collapses.md)
 - [The mirror could not sign metadata with Unicode spaces](bug-mirror-unicode-spaces.md)
@@ -503,6 +520,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A restore loses a copy of an object onto itself](bug-restore-loses-copy-onto-itself.md)
 - [A restore lost the empty objects that followed the backup](bug-restore-loses-empty-objects.md)
 - [A restore changes which of two concurrent uploads is current](bug-restore-swaps-concurrent-uploads.md)
+- [The restore of an unfinished adoption revived a deleted bucket](bug-restored-adoption-revives-deleted-bucket.md)
 - [A restore brought back the pause of background work](bug-restored-pause.md)
 - [After a restore, the parts of a deleted object stayed on the disks](bug-restored-upload-outlasts-its-object.md)
 - [A `--deny-destroy` key overwrote objects while versioning was suspended](bug-restricted-key-with-suspended-versioning.md)
@@ -548,6 +566,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A stalled spool disk blocks its transfers (open)](bug-stalled-spool.md)
 - [`status` said "start them again" of members that ran with a corrupt index](bug-status-calls-corrupt-members-stopped.md)
 - [During a restore, status called unsearched disks safe to switch off](bug-status-gives-up-unsearched-disks.md)
+- [A stopped mirror's report covers later deletes after a clock correction](bug-stopped-mirror-covers-later-deletes.md)
 - [A stopping gateway dropped a write without an answer](bug-stopping-gateway-drops-write.md)
 - [A TLS alert made an abandoned request look new](bug-tls-alert-hides-delay.md)
 - [A torn sector could damage acknowledged records](bug-torn-sector.md)
