@@ -21,3 +21,5 @@ A disk keeps the highest ID of all lost maps, and a restore point of format 4 ke
 ## Test
 
 `TestErasureCheckNamesAnUnregisteredDiskAfterASecondRestore`, `TestErasureCheckNamesAnUnregisteredDiskAfterItsIDWasForgotten` and `TestKnownBugErasureCheckMissesADiskWhoseIDWasReusedBeforeASecondRestore` in `test/salvage`.
+
+The forgotten ID that is still overlooked: `TestKnownBugErasureCheckMissesAForgottenIDAfterAdoption` in `test/salvage`, and `TestKnownBugErasureCheckMissesAForgottenIDAfterRestoringFormat3` in `test/upgrade`.

@@ -21,3 +21,5 @@ A restore point keeps when the previous restore was finished. An unfinished rest
 ## Test
 
 `TestRestoreTimeCoversEveryLostPeriod` in `internal/ops/undo`, and `TestRestorePointKeepsTheFinishOfThePreviousRestore` in `internal/meta/index`.
+
+The limits: `TestKnownBugUndoTrustsASlowClockAtARestoreBeforeFormat4` and `TestKnownBugUndoMisdatesAForkWithoutARecordedTime` in `internal/ops/undo`.

@@ -1,0 +1,45 @@
+package undo
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/test/knownbug"
+)
+
+func checkTimeIsLost(t *testing.T, index Index, targetTime int64) error {
+	u := undoer{Options: Options{Time: time.UnixMilli(targetTime)}, index: index}
+	restoredAt, err := u.readRestoreTime(t.Context())
+	require.NoError(t, err)
+	if restoredAt.IsZero() {
+		return fmt.Errorf("the undo trusts the history at targetTime=%d, whose deletes are lost", targetTime)
+	}
+	return nil
+}
+
+// The backup is from 2000, the member's slow clock read 1000, and the restore was finished at 3000.
+func TestKnownBugUndoTrustsASlowClockAtARestoreBeforeFormat4(t *testing.T) {
+	index := restoredIndex{
+		points:   []indexquery.RestorePoint{{Time: 2000}},
+		settings: model.Settings{CollectionEnabled: true, CollectionResumedAt: 3000, RestoreEndedAt: 3000},
+	}
+	require.NoError(t, checkTimeIsLost(t, index, 2500))
+	index.settings.Format4UpgradedAt, index.settings.RestoreEndedAt = 8000, 8000
+	knownbug.ExpectFailure(t, checkTimeIsLost(t, index, 2500))
+}
+
+// The log forked at 2000, and the last write of the kept branch is from 5000.
+func TestKnownBugUndoMisdatesAForkWithoutARecordedTime(t *testing.T) {
+	index := restoredIndex{
+		points:   []indexquery.RestorePoint{{Time: 5000, ForkTime: 2000}},
+		settings: model.Settings{CollectionEnabled: true, CollectionResumedAt: 9000},
+	}
+	require.NoError(t, checkTimeIsLost(t, index, 2500))
+	index.points[0].ForkTime = 0
+	knownbug.ExpectFailure(t, checkTimeIsLost(t, index, 2500))
+}
