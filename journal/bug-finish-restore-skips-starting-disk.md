@@ -19,3 +19,5 @@ The heartbeat compares the saved lineage with the newest one that the process ha
 ## Test
 
 `TestLateDiskNeedsSalvageFromItsFirstReport` in `test/salvage`.
+
+The lost replies: `TestKnownBugLateDiskWithoutARegistrationReplyReportsNoSalvage` in `internal/meta/controller`.
