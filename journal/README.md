@@ -286,6 +286,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A backup or snapshot stayed with a source whose disk had become very slow](bug-copy-stays-with-slow-member.md)
 - [One corrupt block made a member exit after every start](bug-corrupt-block-crash-loop.md)
 - [A member with a corrupt log exited before the others had elected a leader](bug-corrupt-member-exits-before-election.md)
+- [A damaged checkpoint blocked all retention](bug-damaged-checkpoint-blocks-retention.md)
 - [`check-erased` passed a node whose former flash directory held deleted bytes](bug-damaged-flash-list-is-forgotten.md)
 - [One flipped bit in a member's manifest made the data nodes delete acknowledged objects](bug-damaged-manifest.md)
 - [A rotated data key could be lost together with the index](bug-data-key-newer-than-backup.md)

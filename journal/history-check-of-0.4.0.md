@@ -26,3 +26,14 @@ Four runs failed other checks: two through faults of the harness, and two throug
 and a member that did not start without Pebble's format marker.
 
 After the last fix of the servers (0e2e153), a run with 210,449 requests and 63 faults showed no violation. The checker found 195 of the 200 errors that it planted in that record.
+
+## A third checker
+
+The third independent test of the core also wrote its own, with an MTU of 1,500, TLS and both shipped proxies. It adds power losses of all nodes that drop unsynced data,
+flipped bits, flash faults, and clusters of 1, 3 and 5 members with 1 to 4 replicas. In 12 runs of a596b95, 1,024,402 requests under 720 faults showed no violation.
+Five runs first reported 24, which were errors of the checker: the same records passed after its correction.
+
+Its random load missed two bugs that the same test found by reading: [a recreated bucket](bug-delayed-write-in-recreated-bucket.md) and
+[a discarded copy](bug-second-abandoned-write-discards-a-copy.md).
+
+After the last fix of the servers (5771df7), 82,979 requests under 81 faults showed no violation, and the checker found all 70 errors that it planted.

@@ -51,10 +51,9 @@ func (f *follower) runCheckpoints(ctx context.Context, current *chain) {
 }
 
 func (f *follower) applyRetention(ctx context.Context) {
-	cutoff := time.Now().Add(-f.Retention)
-	if err := verifyRetainedCheckpoint(ctx, f.Directory, cutoff); err != nil {
-		f.Logger.Warn("keeping the expired files, because the checkpoint after them is not verified", "error", err)
-		return
+	cutoff, err := verifyRetainedCheckpoint(ctx, f.Directory, time.Now().Add(-f.Retention))
+	if err != nil {
+		f.Logger.Warn("keeping some expired files, because the checkpoint after them is not verified", "error", err)
 	}
 	f.filesMutex.Lock()
 	defer f.filesMutex.Unlock()
@@ -177,10 +176,13 @@ func (c *chain) listPathsBefore(kept storedCheckpoint) (paths []string) {
 }
 
 // verifyRetainedCheckpoint reads the newest checkpoint up to cutoff, unless it is the oldest of the archive.
-func verifyRetainedCheckpoint(ctx context.Context, archiveDirectory string, cutoff time.Time) error {
+// If that fails, it continues with the one before, and returns a cutoff that retains it.
+func verifyRetainedCheckpoint(
+	ctx context.Context, archiveDirectory string, cutoff time.Time,
+) (_ time.Time, damage error) {
 	numbers, err := listNumbers(archiveDirectory, chainPrefix)
 	if err != nil {
-		return err
+		return time.Time{}, err
 	}
 	var checkpoints []storedCheckpoint
 	for _, number := range numbers {
@@ -191,13 +193,17 @@ func verifyRetainedCheckpoint(ctx context.Context, archiveDirectory string, cuto
 	for index, kept := range slices.Backward(checkpoints) {
 		if index > 0 && !kept.createdAt.After(cutoff) {
 			if _, err := os.Stat(filepath.Join(kept.directory, checksumsRecordName)); errors.Is(err, os.ErrNotExist) {
-				return nil // Release 0.3.0 wrote no checksums, and its checkpoints must expire too.
+				break // Release 0.3.0 wrote no checksums, and its checkpoints must expire too.
 			}
 			scrub := verifier{
 				current: map[string]verifiedFile{}, scrubNumber: 1, scrubDeadline: time.Now().Add(math.MaxInt64),
 			}
-			return scrub.verifyCheckpoint(ctx, kept.directory)
+			err := scrub.verifyCheckpoint(ctx, kept.directory)
+			if err == nil {
+				break
+			}
+			cutoff, damage = kept.createdAt.Add(-time.Nanosecond), errors.Join(damage, err)
 		}
 	}
-	return nil
+	return cutoff, damage
 }

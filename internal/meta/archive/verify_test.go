@@ -104,3 +104,24 @@ func TestRetentionKeepsTheCheckpointBeforeADamagedOne(t *testing.T) {
 	flipBitAndApplyRetention()
 	require.NoDirExists(t, checkpoints[0].directory)
 }
+
+func TestRetentionStartsFromTheIntactCheckpointBeforeADamagedOne(t *testing.T) {
+	f := newFixture(t, 7)
+	for range 2 {
+		f.runSeconds(4)
+		f.addCheckpoint()
+	}
+	checkpoints := loadChain(f.directory, 1).checkpoints
+	paths, err := filepath.Glob(filepath.Join(checkpoints[2].directory, "index", "MANIFEST-*"))
+	require.NoError(t, err)
+	content := readFile(t, paths[0])
+	content[0] ^= 1
+	require.NoError(t, os.WriteFile(paths[0], content, fileMode))
+	var archiver follower
+	archiver.Directory, archiver.Logger = f.directory, slog.New(slog.DiscardHandler)
+	archiver.Retention = time.Since(getTestTime(60_000))
+
+	archiver.applyRetention(t.Context())
+	require.NoDirExists(t, checkpoints[0].directory)
+	require.DirExists(t, checkpoints[1].directory)
+}
