@@ -520,6 +520,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`restore --until` listed an object as without bytes that `finish-restore` repaired](bug-restore-lists-repairable-object.md)
 - [A restore loses a copy of an object onto itself](bug-restore-loses-copy-onto-itself.md)
 - [A restore lost the empty objects that followed the backup](bug-restore-loses-empty-objects.md)
+- [A restore reports the discarded attempt of an acknowledged PUT as `failed`](bug-restore-reports-acknowledged-put-as-failed.md)
 - [A restore changes which of two concurrent uploads is current](bug-restore-swaps-concurrent-uploads.md)
 - [The restore of an unfinished adoption revived a deleted bucket](bug-restored-adoption-revives-deleted-bucket.md)
 - [A restore brought back the pause of background work](bug-restored-pause.md)
@@ -569,6 +570,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [During a restore, status called unsearched disks safe to switch off](bug-status-gives-up-unsearched-disks.md)
 - [A stopped mirror's report covers later deletes after a clock correction](bug-stopped-mirror-covers-later-deletes.md)
 - [A stopping gateway dropped a write without an answer](bug-stopping-gateway-drops-write.md)
+- [A third restore duplicates a re-encrypted upload](bug-third-restore-duplicates-reencrypted-upload.md)
 - [A TLS alert made an abandoned request look new](bug-tls-alert-hides-delay.md)
 - [A torn sector could damage acknowledged records](bug-torn-sector.md)
 - [A transfer waited without a timeout for its source's verification](bug-transfer-waits-for-verification.md)

@@ -1,6 +1,7 @@
 package deletions
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,12 +13,12 @@ func TestReencryptionMissesNoPutInProgress(t *testing.T) {
 	finishPut := startLargePut(t, photos)
 	c.Run("data-key", "rotate", "--now")
 	c.Run("data-key", "reencrypt")
-	finishPut()
+	require.Equal(t, http.StatusServiceUnavailable, finishPut())
 	require.NotContains(t, c.Run("data-key", "reencrypt"), "Re-encrypted 1 ")
 	photos.RequireObject("photo", photos.PutRandomObject("photo", 10))
 
 	finishPut = startLargePut(t, photos)
 	c.Run("data-key", "rotate", "--now")
-	finishPut()
+	require.Equal(t, http.StatusOK, finishPut())
 	photos.RequireObject("photo", make([]byte, 48<<20)) // A rotation alone refuses no PUT.
 }

@@ -34,7 +34,7 @@ func TestErasureCheckWaitsForAnUnfinishedPut(t *testing.T) {
 }
 
 // startLargePut sends all but the last byte of a PUT.
-func startLargePut(t *testing.T, photos *harness.Bucket) (finishPut func()) {
+func startLargePut(t *testing.T, photos *harness.Bucket) (finishPut func() (status int)) {
 	content := make([]byte, 48<<20) // It exceeds the sockets' buffers.
 	presigned, err := s3.NewPresignClient(photos.Client).PresignPutObject(t.Context(),
 		&s3.PutObjectInput{Bucket: &photos.Name, Key: new("photo")})
@@ -45,19 +45,22 @@ func startLargePut(t *testing.T, photos *harness.Bucket) (finishPut func()) {
 	require.NoError(t, err)
 	request.ContentLength = int64(len(content))
 	var upload errgroup.Group
+	var status int
 	upload.Go(func() error {
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			return err
 		}
+		status = response.StatusCode
 		return response.Body.Close()
 	})
 	_, err = writer.Write(content[1:])
 	require.NoError(t, err)
-	return func() {
+	return func() int {
 		_, err = writer.Write(content[:1])
 		require.NoError(t, err)
 		require.NoError(t, writer.Close())
 		require.NoError(t, upload.Wait())
+		return status
 	}
 }
