@@ -511,6 +511,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A PUT that a proxy had held revived a deleted object](bug-request-delayed-by-a-proxy.md)
 - [`member resolve` erased the other members before it had checked the chosen one](bug-resolve-erases-before-verifying.md)
 - [`member resolve` named the time of the restart as the index's state](bug-resolve-prints-restart-time.md)
+- [A metadata node's restart waits for a compaction (open)](bug-restart-waits-for-a-compaction.md)
 - [After a power loss, two dead data nodes stopped the cluster](bug-restart-waits-for-two-dead-disks.md)
 - [A restore cannot return bytes that have been collected (open)](bug-restore-cannot-return-collected-bytes.md)
 - [A restore gave a version the bytes of another upload with the same MD5 digest](bug-restore-confuses-equal-md5.md)
