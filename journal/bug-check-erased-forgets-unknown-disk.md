@@ -8,18 +8,21 @@ A disk that joined after the backup stayed down. The check no longer named it af
 
 ## Cause
 
-The disks remembered only the last lost map. The check also took every forgotten ID for one of the backup.
+A restore or an adoption reuses node IDs, and the check compared the IDs of different lineages. The disks remembered only the last lost map, and the check took every forgotten ID for one of the backup.
 
 ## Fix
 
-A disk keeps the highest ID of all lost maps, and a restore point of format 4 keeps that of its backup.
+An ID identifies a disk only together with its lineage. Each disk keeps its own and the highest ID of each of its last 16 lineages. An ID that a lost lineage assigned is known only if a registered disk
+had it in that lineage, or if a restore point shows that the current map has inherited it. An adoption, and a backup from before format 4, show no such thing. A disk that has dropped a 17th lineage fails the check.
 
-**Cost:** a disk that joined after the backup, returned, and was then retired and forgotten needs `--wiped-unknown-disks` too. So can one that returned under a lower ID before a second restore.
+**First attempt.** A disk kept only the highest ID of all lost maps. If a new node took the ID and another restore followed, the saved numbers were the same as if the disk had returned.
+Without a restore point of format 4, the check also fell back on the current map, and so overlooked a forgotten ID.
 
-**Open:** if a new node takes the ID and another restore follows, that node stands for the missing disk. The saved numbers are then the same as if the disk had returned, so a fix must save the identities of the disks. After `init --adopt`, or a backup from before format 4, a forgotten ID is still overlooked.
+**Cost:** `--wiped-unknown-disks` is also needed for a disk that joined after the backup, returned, and was then retired and forgotten. After `init --adopt`, or a backup from before format 4,
+that holds for every forgotten disk of the lost index.
+
+**Limits, from reading:** the branches of a forked log share one lineage, so the check cannot tell two disks apart that got the same ID on different branches. Release 0.3.0 records no IDs on the disks.
 
 ## Test
 
-`TestErasureCheckNamesAnUnregisteredDiskAfterASecondRestore`, `TestErasureCheckNamesAnUnregisteredDiskAfterItsIDWasForgotten` and `TestKnownBugErasureCheckMissesADiskWhoseIDWasReusedBeforeASecondRestore` in `test/salvage`.
-
-The forgotten ID that is still overlooked: `TestKnownBugErasureCheckMissesAForgottenIDAfterAdoption` in `test/salvage`, and `TestKnownBugErasureCheckMissesAForgottenIDAfterRestoringFormat3` in `test/upgrade`.
+The tests of `test/salvage/erasure_unknown_disks_test.go`, `TestErasureCheckNamesAForgottenIDAfterRestoringFormat3` in `test/upgrade`, and `internal/ops/deletionproof/unknown_disks_test.go`.

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 // restoreWithoutNewestDisk restores a backup from before the last data node joined, which is down.
@@ -33,7 +32,7 @@ func TestErasureCheckNamesAnUnregisteredDiskAfterItsIDWasForgotten(t *testing.T)
 	require.NoError(t, c.CheckUnregisteredDiskIsHolder())
 }
 
-func TestKnownBugErasureCheckMissesAForgottenIDAfterAdoption(t *testing.T) {
+func TestErasureCheckNamesAForgottenIDAfterAdoption(t *testing.T) {
 	c := startCluster(t, 3)
 	harness.PutNumberedObjects(t, c.photos, "photo-", 10)
 	adoptedNames := c.ListNames(harness.RoleData)
@@ -44,13 +43,13 @@ func TestKnownBugErasureCheckMissesAForgottenIDAfterAdoption(t *testing.T) {
 	c.Run("finish-restore")
 	require.NoError(t, c.CheckUnregisteredDiskIsHolder())
 	c.AddAndForgetNode()
-	knownbug.ExpectFailure(t, c.CheckUnregisteredDiskIsHolder())
+	require.NoError(t, c.CheckUnregisteredDiskIsHolder())
 }
 
-func TestKnownBugErasureCheckMissesADiskWhoseIDWasReusedBeforeASecondRestore(t *testing.T) {
+func TestErasureCheckNamesADiskWhoseIDWasReusedBeforeASecondRestore(t *testing.T) {
 	c, _ := restoreWithoutNewestDisk(t)
 	c.AddNodes(harness.RoleData, 1)
 	c.WaitUntilSettled()
 	c.runDrill(c.takeBackup())
-	knownbug.ExpectFailure(t, c.CheckUnregisteredDiskIsHolder())
+	require.NoError(t, c.CheckUnregisteredDiskIsHolder())
 }

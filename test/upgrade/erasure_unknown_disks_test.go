@@ -8,10 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
-func TestKnownBugErasureCheckMissesAForgottenIDAfterRestoringFormat3(t *testing.T) {
+func TestErasureCheckNamesAForgottenIDAfterRestoringFormat3(t *testing.T) {
 	oldBinary := os.Getenv("PHOTOSTORE_TEST_BINARY_0_3_0")
 	if oldBinary == "" {
 		t.Skip("set PHOTOSTORE_TEST_BINARY_0_3_0 to the binary of release 0.3.0")
@@ -38,5 +37,5 @@ func TestKnownBugErasureCheckMissesAForgottenIDAfterRestoringFormat3(t *testing.
 	waitForNewestFormat(t, cluster)
 	require.NoError(t, cluster.CheckUnregisteredDiskIsHolder())
 	cluster.AddAndForgetNode()
-	knownbug.ExpectFailure(t, cluster.CheckUnregisteredDiskIsHolder())
+	require.NoError(t, cluster.CheckUnregisteredDiskIsHolder())
 }

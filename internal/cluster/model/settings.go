@@ -62,6 +62,8 @@ type Settings struct {
 	// have a generation below Format4Generation.
 	Format4UpgradedAt int64      `cbor:"230,keyasint,omitempty"`
 	Format4Generation Generation `cbor:"231,keyasint,omitempty"`
+	// MaxRestoredNodeID is the highest node ID with which the current lineage began, or zero if that is unknown.
+	MaxRestoredNodeID NodeID `cbor:"412,keyasint,omitempty"`
 }
 
 // RestoreKind says how the current lineage began. The values are stored.

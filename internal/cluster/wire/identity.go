@@ -19,10 +19,36 @@ type DescribeClusterResponse struct {
 
 // NodeNumbering is what a disk remembers of a placement map: its own ID, and the highest one.
 type NodeNumbering struct {
-	OwnID model.NodeID `cbor:"1,keyasint,omitempty"`
-	MaxID model.NodeID `cbor:"2,keyasint,omitempty"`
-	// EarlierMaxID is the highest ID of the maps that were lost before this one.
-	EarlierMaxID model.NodeID `cbor:"271,keyasint,omitempty"`
+	OwnID   model.NodeID  `cbor:"1,keyasint,omitempty"`
+	MaxID   model.NodeID  `cbor:"2,keyasint,omitempty"`
+	Lineage model.Lineage `cbor:"3,keyasint,omitempty"`
+	// MaxRestoredID is model.Settings.MaxRestoredNodeID.
+	MaxRestoredID model.NodeID `cbor:"4,keyasint,omitempty"`
+}
+
+// maxLostNumberingCount keeps a data node's checkpoint within half a page.
+const maxLostNumberingCount = 16
+
+// NumberingHistory is what a disk remembers of the placement maps that restores and adoptions have lost.
+type NumberingHistory struct {
+	// Numberings are newest first. The unused elements are zero.
+	Numberings [maxLostNumberingCount]NodeNumbering `cbor:"1,keyasint"`
+	// IsTruncated means that an older numbering was dropped.
+	IsTruncated bool `cbor:"2,keyasint,omitempty"`
+}
+
+// AddNumbering ignores a numbering without MaxID.
+func (h *NumberingHistory) AddNumbering(numbering NodeNumbering) {
+	if numbering.MaxID != 0 {
+		h.IsTruncated = h.Numberings[maxLostNumberingCount-1].MaxID != 0
+		copy(h.Numberings[1:], h.Numberings[:])
+		h.Numberings[0] = numbering
+	}
+}
+
+// MethodReadNumberingHistory returns the numberings of all lineages before the requested one.
+var MethodReadNumberingHistory = rpc.Method[model.Lineage, NumberingHistory]{
+	Name: "audit.numberings", Lane: rpc.LaneBackground,
 }
 
 // MethodReadFormerNumbering returns the numbering of the index that was lost before the requested lineage began.

@@ -32,3 +32,7 @@ func (n *node) handleReportSalvage(_ context.Context, request *wire.ReportSalvag
 func (n *node) handleReadFormerNumbering(_ context.Context, lineage *model.Lineage) (*wire.NodeNumbering, error) {
 	return new(n.reconciler.GetSavedCheckpoint().GetFormerNumbering(*lineage)), nil
 }
+
+func (n *node) handleReadNumberingHistory(_ context.Context, lineage *model.Lineage) (*wire.NumberingHistory, error) {
+	return new(n.reconciler.GetSavedCheckpoint().GetNumberingHistory(*lineage)), nil
+}

@@ -188,6 +188,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	server.ServeRelay(n.meta.GetTransport(), n.memory.getRelayBytes())
 	wire.MethodDescribeCluster.Handle(server, n.handleDescribeCluster)
 	wire.MethodReadFormerNumbering.Handle(server, n.handleReadFormerNumbering)
+	wire.MethodReadNumberingHistory.Handle(server, n.handleReadNumberingHistory)
 	wire.MethodReportSalvage.Handle(server, n.handleReportSalvage)
 	wire.MethodEraseGarbage.Handle(server, n.handleEraseGarbage)
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)

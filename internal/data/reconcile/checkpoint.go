@@ -43,12 +43,21 @@ type Checkpoint struct {
 	// Numbering belongs to Lineage, and FormerNumbering to the index whose loss has last set NeedsSalvage.
 	Numbering       wire.NodeNumbering `cbor:"57,keyasint,omitzero"`
 	FormerNumbering wire.NodeNumbering `cbor:"58,keyasint,omitzero"`
+	// NumberingHistory has the last Numbering of each lineage before Lineage.
+	NumberingHistory wire.NumberingHistory `cbor:"412,keyasint,omitzero"`
+}
+
+// GetNumberingHistory returns what NumberingHistory is, or will be, in lineage.
+func (c Checkpoint) GetNumberingHistory(lineage model.Lineage) wire.NumberingHistory {
+	if c.Lineage < lineage {
+		c.NumberingHistory.AddNumbering(c.Numbering)
+	}
+	return c.NumberingHistory
 }
 
 // GetFormerNumbering returns what FormerNumbering is, or will be, in lineage.
 func (c Checkpoint) GetFormerNumbering(lineage model.Lineage) wire.NodeNumbering {
 	if c.Lineage < lineage && !c.NeedsSalvage {
-		c.Numbering.EarlierMaxID = max(c.FormerNumbering.MaxID, c.FormerNumbering.EarlierMaxID)
 		return c.Numbering
 	}
 	return c.FormerNumbering

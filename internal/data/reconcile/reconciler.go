@@ -270,6 +270,7 @@ func (r *Reconciler) adoptEvents() {
 	isNewLineage := r.state.Lineage > r.checkpoint.Lineage
 	if isNewLineage {
 		r.checkpoint.FormerNumbering = r.checkpoint.GetFormerNumbering(r.state.Lineage)
+		r.checkpoint.NumberingHistory = r.checkpoint.GetNumberingHistory(r.state.Lineage)
 		// The restored index shares no history with the old one, so every blob is compared again.
 		r.checkpoint.Lineage, r.checkpoint.HighestIndex = r.state.Lineage, 0
 		r.checkpoint.SweptFloor, r.checkpoint.DeletionCursor = 0, r.state.Generation
@@ -277,7 +278,10 @@ func (r *Reconciler) adoptEvents() {
 		r.checkpoint.NeedsSalvage = r.Store.GetUsage().Blobs > 0
 		r.checkpoint.EarlierLineageEnd = r.findGenerationEnd()
 	}
-	r.checkpoint.Numbering = wire.NodeNumbering{OwnID: r.assignment.Node.ID, MaxID: received.maxNodeID}
+	r.checkpoint.Numbering = wire.NodeNumbering{
+		OwnID: r.assignment.Node.ID, MaxID: received.maxNodeID,
+		Lineage: r.state.Lineage, MaxRestoredID: r.settings.MaxRestoredNodeID,
+	}
 	if received.salvagedLineage == r.checkpoint.Lineage {
 		r.checkpoint.NeedsSalvage = false
 	}

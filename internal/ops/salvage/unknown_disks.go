@@ -40,12 +40,3 @@ func countUnknownDisks(numberings map[model.NodeID]wire.NodeNumbering, maxRestor
 	}
 	return count
 }
-
-// CountUnknownDisks is countUnknownDisks for every lost index. numberings has those of all registered nodes.
-func CountUnknownDisks(numberings map[model.NodeID]wire.NodeNumbering, maxRestoredID model.NodeID) int {
-	merged := map[model.NodeID]wire.NodeNumbering{}
-	for id, numbering := range numberings {
-		merged[id] = wire.NodeNumbering{OwnID: numbering.OwnID, MaxID: max(numbering.MaxID, numbering.EarlierMaxID)}
-	}
-	return countUnknownDisks(merged, maxRestoredID)
-}

@@ -60,6 +60,7 @@ func (t *Transaction) addFormat4Fields(point *indexquery.RestorePoint) {
 		return
 	}
 	point.PreviousFinishedAt, point.MaxNodeID = t.Settings.GetRestoreFinishedAt(), t.PlacementMap.GetMaxNodeID()
+	t.Settings.MaxRestoredNodeID = point.MaxNodeID
 	if t.IsRestoreUnfinished() {
 		point.PreviousFinishedAt = max(point.Time, point.MutationTime) + 1
 	}
