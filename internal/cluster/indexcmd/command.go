@@ -137,6 +137,8 @@ type CommandResult struct {
 	IsDeleteMarker bool            `cbor:"4,keyasint,omitempty"`
 	// ModifiedAt is the timestamp of the version or part that was written.
 	ModifiedAt int64 `cbor:"5,keyasint,omitempty"`
+	// TimeOffset is model.VersionOrigin.TimeOffset of the version that an undo has added.
+	TimeOffset int64 `cbor:"412,keyasint,omitempty"`
 	// Upload is set by CreateUpload.
 	Upload model.UploadID `cbor:"6,keyasint,omitempty"`
 	// IsSealed is set by a CompleteUpload whose parts are all sealed.

@@ -48,10 +48,16 @@ func (o *Object) RecordAttributeChange(changedAt int64, newTags []Pair, keepsFor
 		history = *o.History
 	}
 	replaced := FormerAttributes{
-		SetAt: history.ChangedAt, ReplacedAt: max(changedAt, history.ChangedAt, o.ModifiedAt),
+		SetAt: min(history.ChangedAt, changedAt), ReplacedAt: changedAt,
 		Tags: o.Attributes.Tags, IsPublic: o.Attributes.IsPublic,
 	}
 	history.ChangedAt, history.Former = replaced.ReplacedAt, slices.Clone(history.Former)
+	// The earlier changes preceded this one, so a later time comes from a faster clock.
+	history.SealedTagRemovedAt = min(history.SealedTagRemovedAt, changedAt)
+	for index := range history.Former {
+		former := &history.Former[index]
+		former.SetAt, former.ReplacedAt = min(former.SetAt, changedAt), min(former.ReplacedAt, changedAt)
+	}
 	history.trackSealedTags(o.Attributes.Tags, newTags, history.ChangedAt)
 	if keepsFormer {
 		history.Former = append(history.Former, replaced)
@@ -60,7 +66,7 @@ func (o *Object) RecordAttributeChange(changedAt int64, newTags []Pair, keepsFor
 		(len(history.Former) > 1 && len(history.appendEncoding(nil)) > maxFormerAttributesSize) {
 		durations := make([]int64, len(history.Former))
 		for index, former := range history.Former {
-			durations[index] = former.ReplacedAt - max(former.SetAt, o.ModifiedAt)
+			durations[index] = former.ReplacedAt - max(former.SetAt, o.GetWriteTime())
 		}
 		shortest := slices.Index(durations, slices.Min(durations))
 		history.Former = slices.Delete(history.Former, shortest, shortest+1)
@@ -114,7 +120,7 @@ func (o *Object) RecordSealedTags(sealedTags []Pair) {
 	if o.History != nil || !slices.Equal(sealedTags, o.Attributes.Tags) {
 		o.History = new(*cmp.Or(o.History, &AttributeHistory{}))
 		o.History.AddedTagMask, o.History.SealedTagRemovedAt = 0, 0
-		o.History.trackSealedTags(sealedTags, o.Attributes.Tags, o.ModifiedAt)
+		o.History.trackSealedTags(sealedTags, o.Attributes.Tags, o.GetWriteTime())
 	}
 }
 

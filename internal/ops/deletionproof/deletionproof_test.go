@@ -51,7 +51,7 @@ func TestVersionIsHeldFromTheWriteOfAMarkerWithAFutureDate(t *testing.T) {
 	history := indexread.KeyHistory{
 		{Version: 2, ModifiedAt: 600, IsDeleteMarker: true, Origin: origin}, {Version: 1, ModifiedAt: 600},
 	}
-	subtractTimeOffsets([]indexread.KeyHistory{history})
+	indexread.ApplyWriteTimes([]indexread.KeyHistory{history})
 	require.Equal(t, 2, countHeldVersions(history, 25, false))
 	require.Zero(t, countHeldVersions(history, 15, false))
 }

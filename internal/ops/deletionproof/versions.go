@@ -33,7 +33,7 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 		}
 		keyCount, heldCount, example := 0, 0, ""
 		err := indexread.WalkKeys(ctx, c.index, bucket.ID, c.Prefix, func(keys []indexread.KeyHistory) error {
-			subtractTimeOffsets(keys)
+			indexread.ApplyWriteTimes(keys)
 			if err := c.applyUploadTimes(ctx, bucket.Name, keys); err != nil {
 				return err
 			}
@@ -127,15 +127,6 @@ func (c *checker) checkDeletedBuckets(ctx context.Context) ([]Holder, error) {
 			"until which the index did not record when blobs with a removed tag were released"}}, nil
 	}
 	return nil, nil
-}
-
-// subtractTimeOffsets sets ModifiedAt of each version to the time of its write.
-func subtractTimeOffsets(keys []indexread.KeyHistory) {
-	for _, history := range keys {
-		for index := range history {
-			history[index].ModifiedAt -= history[index].Origin.TimeOffset
-		}
-	}
 }
 
 // countHeldVersions counts the versions that were deleted or overwritten before a time, in milliseconds

@@ -236,7 +236,7 @@ func (r *replay) precedesNewestVersion(upload *model.Object) bool {
 	writtenAt := getWrittenAt(upload)
 	followsBackup := findHeader(upload, noFailureHeader) != "" && !r.completeUntil.IsZero() &&
 		writtenAt.After(r.completeUntil.Add(maxClockStep))
-	return r.newest != nil && !followsBackup && writtenAt.UnixMilli() < r.newest.ModifiedAt
+	return r.newest != nil && !followsBackup && writtenAt.UnixMilli() < r.newest.GetWriteTime()
 }
 
 // mayPrecedeDelete reports whether the backup may lack upload because it had failed or been deleted.

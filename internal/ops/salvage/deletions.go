@@ -131,7 +131,7 @@ func mayFollowRequest(version *model.Object, arrivedAt int64, kind model.Restore
 	if kind != model.RestoreUnknown || version.IsDeleteMarker {
 		arrivedAt -= maxRequestAge.Milliseconds()
 	}
-	return version.ModifiedAt > arrivedAt
+	return version.GetWriteTime() > arrivedAt
 }
 
 // markDeletedBlobs reads the whole deletion log. It runs after the scan, so it includes every blob

@@ -108,6 +108,7 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 }
 
 func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) error {
+	indexread.ApplyWriteTimes(keys)
 	undatedKeys, laterUploadKeys, err := u.applyUploadTimes(ctx, keys)
 	if err != nil {
 		return err
@@ -247,7 +248,7 @@ func (u *undoer) commitCommands(
 	for index, result := range results {
 		switch {
 		case result.Error == nil:
-			u.recordAddedVersion(result.ModifiedAt)
+			u.recordAddedVersion(result.ModifiedAt - result.TimeOffset)
 		case result.Error.Code == model.CodePreconditionFailed, result.Error.Code == model.CodeNoSuchVersion:
 			refused = append(refused, changes[index])
 		default:
@@ -281,7 +282,7 @@ func (u *undoer) visitChanges(ctx context.Context, changes []*change, visit func
 		newest, source := versions[2*index], versions[2*index+1]
 		exists := newest != nil && !newest.IsDeleteMarker
 		if newest != nil && newest.Origin.UndoTarget == u.Time.UnixMilli() {
-			u.recordAddedVersion(newest.ModifiedAt) // The answer to its commit may have been lost.
+			u.recordAddedVersion(newest.GetWriteTime()) // The answer to its commit may have been lost.
 		}
 		if planned.source == nil {
 			visit(planned, !exists)

@@ -118,7 +118,7 @@ func (t *Transaction) replaceAttributes(object *model.Object, attributes model.A
 	if t.Format < model.Format4 {
 		object.Attributes = attributes
 	} else {
-		object.ReplaceAttributes(attributes, source.ModifiedAt)
+		object.ReplaceAttributes(attributes, source.GetWriteTime())
 	}
 }
 
@@ -168,7 +168,11 @@ func (t *Transaction) addVersion(key keyState, object *model.Object) indexcmd.Co
 		t.replaceCurrentRow(key, row)
 		t.GatewayTime = t.batch.clientTime
 	}
-	return describeVersion(object)
+	result := describeVersion(object)
+	if object.Origin.UndoTarget != 0 {
+		result.TimeOffset = object.Origin.TimeOffset
+	}
+	return result
 }
 
 func describeVersion(object *model.Object) indexcmd.CommandResult {
