@@ -7,7 +7,7 @@
 **Cause.** Two wall clocks measured the delay, and they were the same clock.
 
 **Fix.** The monotonic clock measures the delay. Each write of the state stores its reading, and a start adds the downtime that both wall clocks show. A forward
-step of both while the mirror is down cannot be told from downtime.
+step of both while the mirror is down was [another bug](bug-mirror-step-during-downtime.md).
 
 **Test.** `TestClockStepsDoNotChangeTheDeleteDelay`. `TestDeleteDelayMustPassOnBothClocks` modelled a step by a sleep, which now rightly ends a delay, so it
 covers a step during downtime instead.

@@ -1,11 +1,18 @@
-# A stopped mirror's report covers later deletes after a clock correction
+# A stopped mirror's report covered later deletes after a clock correction
 
 **Found by** a reading of the fixes.
 
-**How it showed.** In a test of the index and the status, a shared clock was an hour fast at the last report. `erased_until`, on which `check-erased` relies, covered a delete that followed the correction.
+**How it showed.** A shared clock was fast at the last report. `erased_until`, on which `check-erased` relies, covered a delete that followed the correction.
 
-**Cause.** Only a running mirror [corrects its progress](bug-mirror-shared-clock-hides-lag.md).
+**Cause.** Only a running mirror [corrected its progress](bug-mirror-shared-clock-hides-lag.md). The first fix, in the status, held only until the clock had reached that time.
 
-**Fix.** The status discards an `erased_until` that is 15 s or more in the future. The bug is **open** once the clock has reached that time. The index could reset the reports when its clock decreases, but sees no decrease if it was down for longer than the step; that was not built.
+**Fix.** From format 4, the index compares the members' time with its uptime, and subtracts a backward step of 2 s or more from every report. It also bounds
+`erased_until` by its own time. Only a new pass raises that value, or a restarted mirror would bring the old one back. An index that was down for longer than
+the step sees none, but then dates every later delete after the report.
 
-**Test.** `TestMirrorReportFromTheFutureProvesNoErasure` and `TestKnownBugStoppedMirrorCoversLaterDeletesAfterAClockCorrection`.
+Log positions were not used, because `--before` is a time, and the index keeps no position for an old one.
+
+**Cost.** After such a step or `mirror forget`, `check-erased` needs a new pass of the mirror.
+
+**Test.** `TestStoppedMirrorCoversNoLaterDeleteAfterAClockCorrection`, `TestBackwardStepIsSubtractedFromAMirrorsReport`, `TestOnlyANewPassRaisesAMirrorsErasure` and
+`TestRestartedMirrorMarksItsErasureAsRepeated`.

@@ -10,4 +10,7 @@ type UpdateMirror struct {
 	Forget bool `cbor:"2,keyasint,omitempty"`
 	// UsesSourceClock means that the times of Report are bounded by such readings, and need no correction.
 	UsesSourceClock bool `cbor:"3,keyasint,omitempty"`
+	// RepeatsErasure means that Report.ErasedUntil is not from a new pass. From model.Format4, it then does not raise
+	// the stored value, which the index may have corrected for a step of its clock.
+	RepeatsErasure bool `cbor:"4,keyasint,omitempty"`
 }

@@ -10,7 +10,6 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/controller"
-	"photostore/test/knownbug"
 )
 
 // checkStoppedMirror corrects a shared clock that is an hour fast after a mirror's last report. It returns an error
@@ -34,6 +33,38 @@ func TestMirrorReportFromTheFutureProvesNoErasure(t *testing.T) {
 	require.NoError(t, checkStoppedMirror(t, 30*time.Minute))
 }
 
-func TestKnownBugStoppedMirrorCoversLaterDeletesAfterAClockCorrection(t *testing.T) {
-	knownbug.ExpectFailure(t, checkStoppedMirror(t, 2*time.Hour))
+func TestStoppedMirrorCoversNoLaterDeleteAfterAClockCorrection(t *testing.T) {
+	require.NoError(t, checkStoppedMirror(t, 2*time.Hour))
+}
+
+func TestOnlyANewPassRaisesAMirrorsErasure(t *testing.T) {
+	f := newFixture(t, 1)
+	commitReport := func(erasedUntil int64, isRepeated bool) int64 {
+		f.requireCommit(indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{
+			Report:          model.MirrorReport{Name: "second", ErasedUntil: erasedUntil},
+			UsesSourceClock: true, RepeatsErasure: isRepeated,
+		}})
+		f.advanceTime(time.Minute, 30*time.Second)
+		return f.ListMirrors()[0].ErasedUntil
+	}
+	require.Zero(t, commitReport(10, true))
+	require.EqualValues(t, 20, commitReport(20, false))
+	require.EqualValues(t, 20, commitReport(30, true))
+	require.EqualValues(t, 10, commitReport(10, true))
+}
+
+func TestBackwardStepIsSubtractedFromAMirrorsReport(t *testing.T) {
+	f := newFixture(t, 1)
+	buildReport := func() model.MirrorReport {
+		present := f.now.UnixMilli()
+		return model.MirrorReport{Name: "second", ReportedAt: present, CurrentAt: present, ErasedUntil: present}
+	}
+	f.advanceTime(time.Hour, time.Minute)
+	f.requireCommit(indexcmd.Command{
+		UpdateMirror: &indexcmd.UpdateMirror{Report: buildReport(), UsesSourceClock: true},
+	})
+	f.now = f.now.Add(-time.Hour)
+	expected := buildReport()
+	f.advanceTime(2*time.Hour, time.Minute)
+	require.Equal(t, []model.MirrorReport{expected}, f.ListMirrors())
 }

@@ -150,3 +150,42 @@ func TestStartAtTheUnixEpochKeepsTheLogPosition(t *testing.T) {
 		require.Zero(t, stored.Position.Index, "the mirror has not read the entry")
 	})
 }
+
+func TestStepOfBothClocksDuringDowntimeKeepsTheDeleteDelay(t *testing.T) {
+	for rebootCount := range uint64(2) {
+		synctest.Test(t, func(t *testing.T) {
+			var stopped, started queue
+			var stored state
+			stopped.clock.startSteadyClock(stored.Clock)
+			stopped.recordClocks(&stored)
+			stored.Clock.MonotonicClockID += rebootCount
+			stored.Clock.MonotonicTime -= int64(rebootCount) * time.Hour.Milliseconds()
+			started.clock.hostOffset.Store(time.Hour.Milliseconds())
+			started.clock.recordSourceTime(started.clock.readHostTime())
+			started.clock.startSteadyClock(stored.Clock)
+			require.Equal(t, stopped.clock.readSteadyTime(), started.clock.readSteadyTime())
+		})
+	}
+}
+
+func TestRestartedMirrorMarksItsErasureAsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		time.Sleep(2*logReadDuration + time.Minute)
+		stop()
+		correctedTime := s.report.ErasedUntil - time.Hour.Milliseconds()
+		require.Positive(t, correctedTime)
+		s.report.ErasedUntil, s.isUnreachable = correctedTime, true
+		deletedAt := time.Now().UnixMilli()
+		s.changeSource("photo", "")
+		_, stop = s.startMirror(t, m.Directory, 0)
+		defer stop()
+		time.Sleep(2 * logReadDuration)
+		s.runLocked(func() {
+			require.Equal(t, correctedTime, s.report.ErasedUntil)
+			s.isUnreachable = false
+		})
+		time.Sleep(7 * logReadDuration)
+		s.runLocked(func() { require.Greater(t, s.report.ErasedUntil, deletedAt) })
+	})
+}

@@ -73,23 +73,6 @@ func TestKnownBugLateWriteRevivesAnObjectUntilItsRecheck(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
-func TestKnownBugStepOfBothClocksDuringDowntimeShortensTheDeleteDelay(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(*testing.T) {
-		var stopped, started queue
-		var stored state
-		stopped.clock.startSteadyClock(stored.Clock)
-		stopped.recordClocks(&stored)
-		started.clock.hostOffset.Store(time.Hour.Milliseconds())
-		started.clock.recordSourceTime(started.clock.readHostTime())
-		started.clock.startSteadyClock(stored.Clock)
-		if excess := started.clock.readSteadyTime() - stopped.clock.readSteadyTime(); excess > 0 {
-			violation = fmt.Errorf("an immediate restart has shortened every delay by %d ms", excess)
-		}
-	})
-	knownbug.ExpectFailure(t, violation)
-}
-
 func TestKnownBugFullDestinationStallsTheComparisonBeforeAnAcceptance(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {

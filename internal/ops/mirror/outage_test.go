@@ -132,7 +132,11 @@ func (s *mockSites) Query(context.Context, indexquery.Query) (indexquery.QueryRe
 func (s *mockSites) Commit(_ context.Context, command indexcmd.Command) (indexcmd.CommandResult, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.report = command.UpdateMirror.Report
+	report := command.UpdateMirror.Report
+	if command.UpdateMirror.RepeatsErasure {
+		report.ErasedUntil = min(report.ErasedUntil, s.report.ErasedUntil)
+	}
+	s.report = report
 	return indexcmd.CommandResult{ModifiedAt: s.sourceTime}, nil
 }
 

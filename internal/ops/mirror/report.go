@@ -60,16 +60,23 @@ func (m *mirror) registerTargets(
 		return err
 	}
 	if len(addedTargets) > 0 || report.IsScanning {
-		report.IsScanning, report.ErasedUntil, report.CurrentAt = true, 0, findOldestCreation(sources)
+		report.IsScanning, report.CurrentAt = true, findOldestCreation(sources)
+	}
+	if len(addedTargets) > 0 {
+		report.ErasedUntil = 0
 	}
 	return m.repeatUntilSuccess(ctx, func() error { return m.commitReport(ctx, report) })
 }
 
 // commitReport returns a configurationError if the source refuses the mirror's name or buckets.
 func (m *mirror) commitReport(ctx context.Context, report model.MirrorReport) error {
-	result, err := m.Index.Commit(ctx, indexcmd.Command{
-		UpdateMirror: &indexcmd.UpdateMirror{Report: report, UsesSourceClock: m.queue.clock.hasSourceTime()},
-	})
+	result, err := m.Index.Commit(ctx, indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{
+		Report: report, UsesSourceClock: m.queue.clock.hasSourceTime(),
+		RepeatsErasure: report.ErasedUntil <= m.reportedErasedUntil,
+	}})
+	if err == nil {
+		m.reportedErasedUntil = report.ErasedUntil
+	}
 	m.queue.clock.recordSourceTime(result.ModifiedAt)
 	if code := model.CodeOf(err); code == model.CodeInvalidRequest || code == model.CodeInvalidArgument {
 		return configurationError{err}

@@ -1,9 +1,19 @@
 package mirror
 
-import "time"
+import (
+	"time"
+
+	"photostore/internal/base/monotonic"
+)
 
 // minClockStep exceeds the usual age of a reading of the source's clock.
 const minClockStep = 5 * time.Second
+
+// monotonicOrigin is the time at which the clock with monotonicClockID read zero.
+var (
+	monotonicClockID = monotonic.ReadClockID()
+	monotonicOrigin  = time.Now().Add(-monotonic.ReadClock())
+)
 
 // steadyOrigin is the result of readSteadyTime at the monotonic time startedAt.
 type steadyOrigin struct {
@@ -21,15 +31,26 @@ type clockState struct {
 	StepSequence uint64 `cbor:"5,keyasint,omitempty"`
 	// IsHostAhead means that LatestTime is the host's reading, and EarliestTime the source's.
 	IsHostAhead bool `cbor:"6,keyasint,omitempty"`
+	// MonotonicTime is the reading of the clock with MonotonicClockID, which changes at a reboot.
+	MonotonicTime    int64  `cbor:"7,keyasint,omitempty"`
+	MonotonicClockID uint64 `cbor:"8,keyasint,omitempty"`
 }
 
-// startSteadyClock continues from stored. It adds only the downtime that both wall clocks show.
+// startSteadyClock continues from stored. It adds only the downtime that the monotonic clock and both wall
+// clocks show, and so none after a reboot.
 func (c *boundedClock) startSteadyClock(stored clockState) {
 	hostTime, sourceTime := stored.EarliestTime, stored.LatestTime
 	if stored.IsHostAhead {
 		hostTime, sourceTime = sourceTime, hostTime
 	}
 	downtime := max(0, min(c.readHostTime()-hostTime, c.readSourceTime()-sourceTime))
+	switch {
+	case stored.SteadyTime == 0: // The first reading is the Unix time.
+	case monotonicClockID == 0 || stored.MonotonicClockID != monotonicClockID:
+		downtime = 0
+	default:
+		downtime = min(downtime, max(0, time.Since(monotonicOrigin).Milliseconds()-stored.MonotonicTime))
+	}
 	c.steadyOrigin.Store(&steadyOrigin{stored.SteadyTime + downtime, time.Now()})
 }
 
@@ -54,6 +75,7 @@ func (q *queue) recordClocks(s *state) {
 	}
 	previous, current := s.Clock, &s.Clock
 	current.SteadyTime = q.clock.readSteadyTime()
+	current.MonotonicTime, current.MonotonicClockID = time.Since(monotonicOrigin).Milliseconds(), monotonicClockID
 	current.EarliestTime, current.LatestTime = q.clock.readEarliest(), q.clock.readLatest()
 	current.IsHostAhead = q.clock.readHostTime() > q.clock.readSourceTime()
 	elapsed := current.SteadyTime - previous.SteadyTime

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"photostore/internal/base/codec"
+	"photostore/internal/base/monotonic"
 	"photostore/internal/base/pebblecheck"
 	"photostore/internal/base/pebblelog"
 	"photostore/internal/base/pebblewipe"
@@ -151,7 +152,7 @@ func (l *Log) Append(state State, entries []*raftpb.Entry, mustSync bool) error 
 		}
 	}
 	if len(entries) > 0 && l.clockID != 0 {
-		l.lastAppend = appendTime{Last: last, ClockID: l.clockID, Reading: readMonotonicClock()}
+		l.lastAppend = appendTime{Last: last, ClockID: l.clockID, Reading: monotonic.ReadClock()}
 	}
 	if err := batch.Set([]byte(stateKey),
 		codec.Marshal(storedState{Version: formatVersion, State: state, LastAppend: l.lastAppend}), nil); err != nil {

@@ -74,6 +74,7 @@ func (t *Transaction) advanceClock(step *indexcmd.Maintenance) {
 		t.SingleClock = nil
 	}
 	if t.Format >= model.Format4 {
+		t.correctMirrorTimes(max(t.LeaderTime, t.MinTimestamp) + elapsed - max(command.WallTime, step.LatestWallTime))
 		t.MinTimestamp = step.LatestWallTime
 		if command.Uptime/time.Second > t.Uptime/time.Second {
 			t.UptimeSecondIndex = t.batch.index

@@ -3,11 +3,31 @@ package apply
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
 )
+
+// minMirrorClockStep exceeds the error of a reading of the members' clocks.
+const minMirrorClockStep = 2 * time.Second
+
+// correctMirrorTimes subtracts a backward step of the members' time, in milliseconds, from each report, which would
+// otherwise cover the changes that follow it.
+func (t *Transaction) correctMirrorTimes(stepSize int64) {
+	if stepSize < minMirrorClockStep.Milliseconds() || len(t.Mirrors) == 0 {
+		return
+	}
+	t.Mirrors = slices.Clone(t.Mirrors)
+	for index := range t.Mirrors {
+		report := &t.Mirrors[index]
+		for _, timestamp := range []*int64{&report.ReportedAt, &report.CurrentAt, &report.ErasedUntil} {
+			*timestamp = max(0, *timestamp-stepSize)
+		}
+	}
+	t.setRecord(rows.TableMirrors.EncodePrefix(), t.Mirrors)
+}
 
 func (t *Transaction) updateMirror(command *indexcmd.UpdateMirror) (result indexcmd.CommandResult, err error) {
 	report, reports := command.Report, slices.Clone(t.Mirrors)
@@ -25,9 +45,18 @@ func (t *Transaction) updateMirror(command *indexcmd.UpdateMirror) (result index
 		if !command.UsesSourceClock {
 			report.CurrentAt, report.ErasedUntil = max(0, report.CurrentAt-lead), max(0, report.ErasedUntil-lead)
 		}
+		// The members' time may have decreased since the mirror's last reading of it.
+		report.ErasedUntil = min(report.ErasedUntil, result.ModifiedAt)
 	}
 	index, exists := slices.BinarySearchFunc(reports, report.Name,
 		func(stored model.MirrorReport, name string) int { return cmp.Compare(stored.Name, name) })
+	if command.RepeatsErasure && t.Format >= model.Format4 {
+		if exists {
+			report.ErasedUntil = min(report.ErasedUntil, reports[index].ErasedUntil)
+		} else {
+			report.ErasedUntil = 0
+		}
+	}
 	switch {
 	case command.Forget && exists:
 		reports = slices.Delete(reports, index, index+1)
