@@ -16,8 +16,9 @@ A version that is copied back has the time of the copy, and the undo compared on
 The undo takes the time of the upload from the receipt that the copy back leaves for each version. An upload of format 1 has no time, so its key is `unknown`.
 
 **Open:** the disks record when bytes were sent, and not the commit, so an upload that was in progress at the undo's time can stay
-(`TestKnownBugUndoAfterARestoreKeepsAnUploadThatWasInProgress`). The disks are the same whether the commit preceded that time or not. Calling every upload of the
-preceding minute `unknown` would leave the mistakes on those keys in place, which the test below forbids.
+(`TestKnownBugUndoAfterARestoreKeepsAnUploadThatWasInProgress`). The disks are the same whether the commit preceded that time or not. One history needs 200 and the other 404, so no undo can be exact in both.
+It therefore names each copied upload of the preceding minute as `unknown`, which that test also checks. `--assume-no-lost-changes` still reverts a later mistake to such an upload, without naming it.
+An upload whose commit took over a minute is not named.
 
 **Failed attempt.** The gateway sealed and stored the last blob again, with a new time, whenever its write had taken more than 50 ms. The test of the open bug passed, but the
 interval only became shorter: with the data nodes paused for about 30 ms, the undo selected 10 of 10 uploads before a restore, and none after it. Busy disks also repeat their work:

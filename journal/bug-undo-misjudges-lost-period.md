@@ -16,10 +16,14 @@ A restore point keeps when the previous restore was finished. An unfinished rest
 
 **Cost:** until `finish-restore`, every time after the backup counts as lost, as it does afterwards.
 
-**Limits:** a restore from before format 4 has only its lineage, and a fork without a recorded time begins at the last write.
+That fix left two bounds as estimates: the lineage for the end of a restore from before format 4, and the last write for a fork without a recorded time. Now a bound that is not recorded is the widest possible one.
+Such a fork covers every earlier time. Such a restore ends at the first write under the prefix whose version ID follows the backup, or else at the upgrade. Taking the upgrade alone would refuse every undo to an earlier time.
+
+**Cost:** in those periods deleted keys are `unknown` until the operator gives `--assume-no-lost-changes`, which selects the estimates. A restore whose kind an earlier format did not keep counts as such a fork.
+The search for that write can list the prefix a second time.
 
 ## Test
 
-`TestRestoreTimeCoversEveryLostPeriod` in `internal/ops/undo`, and `TestRestorePointKeepsTheFinishOfThePreviousRestore` in `internal/meta/index`.
+`TestRestoreTimeCoversEveryLostPeriod` and `unrecorded_periods_test.go` in `internal/ops/undo`, and `restore_point_test.go` in `internal/meta/index`.
 
-The limits: `TestKnownBugUndoTrustsASlowClockAtARestoreBeforeFormat4` and `TestKnownBugUndoMisdatesAForkWithoutARecordedTime` in `internal/ops/undo`.
+`TestUpgradeIsNotTakenForTheEndOfAnEarlierRestore` expected trust in a state that the slow clock produces too. Its index now has the write after the restore that the original case had.

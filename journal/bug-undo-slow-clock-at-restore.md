@@ -12,7 +12,7 @@ The undo took the lineage, which is that member's time, for the time of the rest
 
 ## Fix
 
-It takes the time of `finish-restore` if that is later. A restore that was finished before format 4 still has only its lineage.
+It takes the time of `finish-restore` if that is later. A restore that was finished before format 4 got [another fix](bug-undo-misjudges-lost-period.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ type undoCommand struct {
 	DeletesOnly bool     `help:"Bring back what was deleted after that time, and keep later uploads and overwrites."`
 	DryRun      bool     `help:"Change nothing. Print each key's action, a tab and BUCKET/KEY."`
 
-	AssumeNoLostChanges bool `help:"After a restore, state that no overwritten key was deleted or got other tags or another ACL between the backup and that time."`
+	AssumeNoLostChanges bool `help:"After a restore, state that no overwritten key was deleted or got other tags or another ACL between the backup and that time. If the lost period was not recorded, that covers deleted keys too."`
 }
 
 func (c *undoCommand) Run(ctx context.Context) error {
@@ -79,9 +79,10 @@ func formatUndoCounts(report *undo.Report) string {
 	if count := counts[undo.ActionUnknown]; count > 0 {
 		text += fmt.Sprintf("; %d unchanged, because the index no longer shows their state of that time", count)
 		if !report.RestoredAt.IsZero() {
-			text += " (a restore has lost the deletes of that time; to undo later ones, give a time after " +
+			text += " (a restore may have lost the deletes of that time; to undo later ones, give a time after " +
 				report.RestoredAt.Format(time.RFC3339Nano) + " and after the deletes that you repeated; " +
-				"to revert overwrites regardless, give --assume-no-lost-changes)"
+				"to revert overwrites regardless, and deletes if the lost period was not recorded, " +
+				"give --assume-no-lost-changes)"
 		}
 	}
 	if count := report.UnknownAttributesCount; count > 0 {

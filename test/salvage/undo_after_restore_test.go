@@ -95,6 +95,6 @@ func TestKnownBugUndoAfterARestoreKeepsAnUploadThatWasInProgress(t *testing.T) {
 	require.Contains(t, c.Run("undo", "versioned", "--to", target, "--dry-run"), "hide\t")
 
 	c.runDrill(backup)
-	c.Run("undo", "versioned", "--to", target)
+	require.Contains(t, c.Run("undo", "versioned", "--to", target), "unknown\tversioned/"+key+"\n")
 	knownbug.ExpectFailure(t, c.checkStatus(key, http.StatusNotFound))
 }

@@ -17,8 +17,8 @@ type RestorePoint struct {
 	MutationTime int64 `cbor:"6,keyasint,omitempty"`
 	// ForkTime, unless zero, precedes the changes that a resolution has discarded. It needs model.Format4.
 	ForkTime int64 `cbor:"151,keyasint,omitempty"`
-	// Kind is valid only for the points of a RestoreChain. It is stored, from model.Format4 on, when another restore
-	// continues this one. indexread.ReadRestores sets that of the last point from model.Settings.RestoreKind.
+	// Kind is stored, from model.Format4 on, when another restore follows this one.
+	// indexread.ReadRestores sets that of the last point from model.Settings.RestoreKind.
 	Kind model.RestoreKind `cbor:"171,keyasint,omitempty"`
 	// PreviousFinishedAt is when the restore that began Lineage was finished. It follows this point if that restore
 	// was interrupted. MaxNodeID is that of the placement map. Both are stored from model.Format4.

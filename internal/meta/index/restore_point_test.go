@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
 )
 
 func TestRestorePointKeepsTheFinishOfThePreviousRestore(t *testing.T) {
@@ -21,4 +22,15 @@ func TestRestorePointKeepsTheFinishOfThePreviousRestore(t *testing.T) {
 	finishedAt := f.now
 	f.advanceLeaderClock(time.Hour, nil)
 	require.WithinDuration(t, finishedAt, time.UnixMilli(f.resolveFork(t).PreviousFinishedAt), time.Second)
+}
+
+func TestRestorePointKeepsTheKindOfAFinishedRestore(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	require.NoError(t, f.StartLineage(f.GetPosition(), model.RestoreBackup))
+	f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{
+		CollectionEnabled: new(true), AllowUnverifiedCopies: true, SalvagedLineage: f.GetState().Lineage,
+	}})
+	f.resolveFork(t)
+	require.Equal(t, model.RestoreBackup, f.state.Load().RestorePoints[0].Kind)
 }

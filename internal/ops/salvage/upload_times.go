@@ -48,3 +48,8 @@ func ReadEffectiveTime(
 	}
 	return getEffectiveAt(receipt), nil
 }
+
+// MayBeUncommittedAt reports whether an upload with a time of ReadUploadTimes may have awaited its commit at target.
+func MayBeUncommittedAt(uploadedAt, target time.Time) bool {
+	return uploadedAt.UnixMilli() <= target.UnixMilli() && target.Sub(uploadedAt) < maxCommitDelay
+}

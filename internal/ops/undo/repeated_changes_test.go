@@ -15,6 +15,7 @@ import (
 type slowRestoreIndex struct {
 	Index
 	settings model.Settings
+	versions []indexquery.ListedObject
 }
 
 func (i slowRestoreIndex) QueryAll(
@@ -22,12 +23,13 @@ func (i slowRestoreIndex) QueryAll(
 ) ([]indexquery.QueryResult, indexquery.State, error) {
 	return []indexquery.QueryResult{{
 		Restores: &indexquery.RestoreHistory{Points: []indexquery.RestorePoint{{Time: 2000}}},
-		Settings: &i.settings,
+		Settings: &i.settings, Objects: &indexquery.ObjectPage{Objects: i.versions},
 	}}, indexquery.State{Lineage: 1000}, nil
 }
 
 func TestRestoreTimeIgnoresASlowClockOfTheRestoringMember(t *testing.T) {
 	index := slowRestoreIndex{settings: model.Settings{CollectionResumedAt: 3000, RestoreEndedAt: 4000}}
+	index.settings.RestoreKind = model.RestoreBackup
 	for targetTime, isLost := range map[int64]bool{1500: false, 2500: true, 3500: false} {
 		u := undoer{Options: Options{Time: time.UnixMilli(targetTime)}, index: index}
 		restoredAt, err := u.readRestoreTime(t.Context())
@@ -38,7 +40,8 @@ func TestRestoreTimeIgnoresASlowClockOfTheRestoringMember(t *testing.T) {
 
 func TestUpgradeIsNotTakenForTheEndOfAnEarlierRestore(t *testing.T) {
 	settings := model.Settings{RestoreEndedAt: 8000, Format4UpgradedAt: 8000, CollectionResumedAt: 9000}
-	u := undoer{Options: Options{Time: time.UnixMilli(7000)}, index: slowRestoreIndex{settings: settings}}
+	index := slowRestoreIndex{settings: settings, versions: []indexquery.ListedObject{{Version: 1, ModifiedAt: 6000}}}
+	u := undoer{Options: Options{Time: time.UnixMilli(7000)}, index: index, bucket: &model.Bucket{}}
 	restoredAt, err := u.readRestoreTime(t.Context())
 	require.NoError(t, err)
 	require.Zero(t, restoredAt)
@@ -54,8 +57,10 @@ type restoredIndex struct {
 func (i restoredIndex) QueryAll(
 	context.Context, []indexquery.Query,
 ) ([]indexquery.QueryResult, indexquery.State, error) {
-	return []indexquery.QueryResult{{Restores: &indexquery.RestoreHistory{Points: i.points}, Settings: &i.settings}},
-		indexquery.State{Lineage: 1000, Format: model.Format4}, nil
+	return []indexquery.QueryResult{{
+		Restores: &indexquery.RestoreHistory{Points: i.points}, Settings: &i.settings,
+		Objects: &indexquery.ObjectPage{Objects: []indexquery.ListedObject{{Key: "from the backup", ModifiedAt: 500}}},
+	}}, indexquery.State{Lineage: 1000, Format: model.Format4}, nil
 }
 
 func TestRestoreTimeCoversEveryLostPeriod(t *testing.T) {
@@ -72,6 +77,9 @@ func TestRestoreTimeCoversEveryLostPeriod(t *testing.T) {
 		"fork": {points: []indexquery.RestorePoint{{Time: 5000, ForkTime: 2000}}, settings: finished},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name != "fork" {
+				index.points[0].Kind, index.settings.RestoreKind = model.RestoreBackup, model.RestoreBackup
+			}
 			for targetTime, isLost := range map[int64]bool{1500: false, 2500: true, 9500: name == "unfinished"} {
 				u := undoer{Options: Options{Time: time.UnixMilli(targetTime)}, index: index}
 				restoredAt, err := u.readRestoreTime(t.Context())

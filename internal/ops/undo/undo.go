@@ -38,7 +38,8 @@ type Options struct {
 	// UndoesOnlyDeletes keeps the uploads and overwrites after Time.
 	UndoesOnlyDeletes bool
 	IsDryRun          bool
-	// AssumesNoLostChanges states that no overwritten key lost a delete or a change of attributes in a restore.
+	// AssumesNoLostChanges states that no overwritten key lost a delete or a change of attributes in a restore,
+	// and that no key did if the index does not show whether Time lies in a lost period.
 	AssumesNoLostChanges bool
 	// OnKey receives each action once it is done, and OnProgress the counts after each page of keys.
 	OnKey      func(key string, action Action)
@@ -109,7 +110,7 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 
 func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) error {
 	indexread.ApplyWriteTimes(keys)
-	undatedKeys, laterUploadKeys, err := u.applyUploadTimes(ctx, keys)
+	undatedKeys, laterUploadKeys, inProgressKeys, err := u.applyUploadTimes(ctx, keys)
 	if err != nil {
 		return err
 	}
@@ -120,6 +121,9 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 		mayLackChange := planned.source != nil && laterUploadKeys[planned.newest.Key] &&
 			!u.report.RestoredAt.IsZero() && !u.AssumesNoLostChanges
 		if mayLackChange || undatedKeys[planned.newest.Key] || u.hasRepeatedDelete(history, planned.source) {
+			planned.action = ActionUnknown
+		}
+		if inProgressKeys[planned.newest.Key] && (planned.action == "" || !u.AssumesNoLostChanges) {
 			planned.action = ActionUnknown
 		}
 		if planned.action != "" && planned.newest.Version > u.lastVersion {

@@ -67,9 +67,13 @@ func (t *Transaction) addFormat4Fields(point *indexquery.RestorePoint) {
 }
 
 // recordInterruptedRestore notes whether a new restore continues an unfinished one, whose uploads the index may
-// still lack.
+// still lack. It keeps the kind of the previous restore in either case.
 func (t *Transaction) recordInterruptedRestore() {
 	settings := &t.Settings
+	if count := len(t.RestorePoints); count > 0 && t.Format >= model.Format4 {
+		t.RestorePoints = slices.Clone(t.RestorePoints)
+		t.RestorePoints[count-1].Kind = settings.RestoreKind
+	}
 	if t.Format < model.Format4 || !t.IsRestoreUnfinished() {
 		settings.InterruptedRestoreCount, settings.WasOpenBetweenRestores = 0, false
 		return
@@ -77,10 +81,6 @@ func (t *Transaction) recordInterruptedRestore() {
 	settings.InterruptedRestoreCount++
 	if !settings.IsClosed || settings.AdmittedAccessKey != "" {
 		settings.WasOpenBetweenRestores = true
-	}
-	if count := len(t.RestorePoints); count > 0 {
-		t.RestorePoints = slices.Clone(t.RestorePoints)
-		t.RestorePoints[count-1].Kind = settings.RestoreKind
 	}
 }
 
