@@ -446,7 +446,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [With a slow clock, the hold for a restored destination revived deleted objects](bug-mirror-slow-clock-revives-deletes.md)
 - [On a slow link, the mirror's uploads all timed out together](bug-mirror-slow-link.md)
 - [A short step of the source's clock postponed deletes by a day](bug-mirror-source-clock-postpones-deletes.md)
-- [A forward step of both clocks shortens `--delete-delay` if the mirror is down](bug-mirror-step-during-downtime.md)
+- [A forward step of both clocks shortened `--delete-delay` if the mirror was down](bug-mirror-step-during-downtime.md)
 - [One recheck or failed key turned off the check for an emptied destination](bug-mirror-suspended-target-check.md)
 - [Single timeouts reduced the mirror to eight transfers](bug-mirror-transfer-limit-collapses.md)
 - [The mirror could not sign metadata with Unicode spaces](bug-mirror-unicode-spaces.md)
@@ -482,6 +482,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [UploadPart refused the checksum type that minio-go sends](bug-part-checksum-type-refused.md)
 - [Pipelined writes of one key got 503](bug-pipelined-writes-refused.md)
 - [The preview of a restore ignored the end of a stale backup's log](bug-preview-ignores-log-tail.md)
+- [A raised date misled `undo`, the copy back and `check-erased`](bug-raised-date-misleads-undo-and-salvage.md)
 - [A read-only disk never registered](bug-read-only-disk-never-registered.md)
 - [A bucket that an earlier restore had recreated got a deleted key back](bug-recreated-bucket-revives-deleted-key.md)
 - [A PUT in progress committed under the former key after `reencrypt`](bug-reencrypt-misses-put-in-progress.md)
@@ -529,6 +530,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A `--deny-destroy` key overwrote objects while versioning was suspended](bug-restricted-key-with-suspended-versioning.md)
 - [Two retired nodes that were switched off disabled the outcome `incomplete`](bug-retired-nodes-disable-incomplete.md)
 - [An active node was called retired](bug-retired-verdict-for-active-node.md)
+- [A restarted metadata group waited for dead nodes whose addresses were reused](bug-reused-addresses-block-restarted-group.md)
 - [A revoked key finished its requests](bug-revoked-key-finishes-requests.md)
 - [The rollback check ignored a witness that had been down](bug-rollback-check-ignores-returned-witness.md)
 - [`restore --until` dropped an object that was later copied onto itself](bug-rollback-drops-self-copy.md)
@@ -569,7 +571,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A stalled spool disk blocks its transfers (open)](bug-stalled-spool.md)
 - [`status` said "start them again" of members that ran with a corrupt index](bug-status-calls-corrupt-members-stopped.md)
 - [During a restore, status called unsearched disks safe to switch off](bug-status-gives-up-unsearched-disks.md)
-- [A stopped mirror's report covers later deletes after a clock correction](bug-stopped-mirror-covers-later-deletes.md)
+- [A stopped mirror's report covered later deletes after a clock correction](bug-stopped-mirror-covers-later-deletes.md)
 - [A stopping gateway dropped a write without an answer](bug-stopping-gateway-drops-write.md)
 - [A third restore duplicates a re-encrypted upload](bug-third-restore-duplicates-reencrypted-upload.md)
 - [A TLS alert made an abandoned request look new](bug-tls-alert-hides-delay.md)

@@ -184,21 +184,21 @@ func (c *rollbackCheck) assessFork() *bool {
 // The nodes that placementMap has as down may have returned in a lost entry, so they count too.
 // Those that it has as dead count only until one node is checked.
 func listAwaitedNodes(placementMap *ring.Map, isChecked func(*ring.Node) bool) (names []string) {
-	var addresses []string
+	isCounted := func(node *ring.Node) bool { return isNodeUp(node) || !node.Health.IsDead || isChecked(node) }
+	var countedNodes []*ring.Node
 	hasCheckedNode := false
 	for node := range placementMap.Nodes() {
 		switch {
 		case !canStoreWitness(node.State):
 		case isChecked(node):
 			hasCheckedNode = true
+		case isCounted(node):
+			names, countedNodes = append(names, node.Name), append(countedNodes, node)
 		default:
-			names, addresses = append(names, node.Name), append(addresses, node.Address)
+			names = append(names, node.Name)
 		}
 	}
-	domains := newWitnessDomains(placementMap, func(node *ring.Node) bool {
-		return isNodeUp(node) || !node.Health.IsDead || isChecked(node)
-	})
-	if hasCheckedNode && !domains.exceedsFaultTolerance(addresses) {
+	if hasCheckedNode && !newWitnessDomains(placementMap, isCounted).exceedsFaultTolerance(countedNodes) {
 		return nil
 	}
 	slices.Sort(names)

@@ -303,11 +303,12 @@ func (r *witnessRound) hasEnoughCopies() bool {
 	switch {
 	case r.storedCount < r.requiredCount:
 		return false
-	case r.domains.exceedsFaultTolerance(r.storedAddresses) || time.Since(r.startedAt) >= witnessSpreadTimeout:
+	case r.domains.exceedsFaultTolerance(r.domains.findNodes(r.storedAddresses)) ||
+		time.Since(r.startedAt) >= witnessSpreadTimeout:
 		return true
 	}
 	return r.storedCount >= r.domains.replicaCount &&
-		!r.domains.spansDomains(slices.Concat(r.calledAddresses, r.candidates))
+		!r.domains.spansDomains(r.domains.findNodes(slices.Concat(r.calledAddresses, r.candidates)))
 }
 
 func (r *witnessRound) StartAttempts(reporter hedge.Reporter[witnessOutcome], isLate bool) (time.Duration, error) {
@@ -350,7 +351,8 @@ func (r *witnessRound) takeCandidate() string {
 		}
 	}
 	address := r.candidates[index]
-	r.candidates = slices.Delete(r.candidates, index, index+1)
+	// A replaced node shares its address with its successor.
+	r.candidates = slices.DeleteFunc(r.candidates, func(candidate string) bool { return candidate == address })
 	return address
 }
 

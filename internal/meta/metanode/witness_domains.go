@@ -19,10 +19,10 @@ func isNodeUp(node *ring.Node) bool { return !node.Health.IsDown }
 
 func newWitnessDomains(placementMap *ring.Map, isUp func(*ring.Node) bool) witnessDomains {
 	domains := witnessDomains{upNodes: map[string]*ring.Node{}, replicaCount: placementMap.GetReplicaCount()}
-	var addresses []string
+	var nodes []*ring.Node
 	for node := range placementMap.Nodes() {
 		if canStoreWitness(node.State) && isUp(node) {
-			domains.upNodes[node.Address], addresses = node, append(addresses, node.Address)
+			domains.upNodes[node.Address], nodes = node, append(nodes, node)
 		}
 	}
 	for _, isSameDomain := range []func(a, b *ring.Node) bool{
@@ -30,7 +30,7 @@ func newWitnessDomains(placementMap *ring.Map, isUp func(*ring.Node) bool) witne
 		func(a, b *ring.Node) bool { return a.GetHostKey() == b.GetHostKey() },
 		func(a, b *ring.Node) bool { return a.ID == b.ID },
 	} {
-		if domains.isSameDomain = isSameDomain; domains.spansDomains(addresses) {
+		if domains.isSameDomain = isSameDomain; domains.spansDomains(nodes) {
 			break
 		}
 	}
@@ -45,30 +45,25 @@ func (d witnessDomains) addsDomain(address string, others []string) bool {
 	})
 }
 
-// spansDomains reports whether the nodes at addresses are in more than one domain.
-func (d witnessDomains) spansDomains(addresses []string) bool {
-	var first *ring.Node
+// findNodes returns the nodes at addresses that are up.
+func (d witnessDomains) findNodes(addresses []string) (nodes []*ring.Node) {
 	for _, address := range addresses {
-		if node := d.upNodes[address]; first == nil {
-			first = node
-		} else if node != nil && !d.isSameDomain(first, node) {
-			return true
+		if node := d.upNodes[address]; node != nil {
+			nodes = append(nodes, node)
 		}
 	}
-	return false
+	return nodes
 }
 
-func (d witnessDomains) countNodes(addresses []string) (count int) {
-	for _, address := range addresses {
-		if d.upNodes[address] != nil {
-			count++
-		}
-	}
-	return count
+// spansDomains reports whether nodes are in more than one domain.
+func (d witnessDomains) spansDomains(nodes []*ring.Node) bool {
+	return slices.ContainsFunc(nodes, func(node *ring.Node) bool { return !d.isSameDomain(nodes[0], node) })
 }
 
-// exceedsFaultTolerance is false if the store must serve without the nodes at addresses: they are fewer than
-// replicaCount, or in one domain.
-func (d witnessDomains) exceedsFaultTolerance(addresses []string) bool {
-	return d.countNodes(addresses) >= d.replicaCount && d.spansDomains(addresses)
+func (d witnessDomains) countNodes(addresses []string) int { return len(d.findNodes(addresses)) }
+
+// exceedsFaultTolerance is false if the store must serve without nodes: they are fewer than replicaCount,
+// or in one domain.
+func (d witnessDomains) exceedsFaultTolerance(nodes []*ring.Node) bool {
+	return len(nodes) >= d.replicaCount && d.spansDomains(nodes)
 }

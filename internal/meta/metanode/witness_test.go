@@ -150,3 +150,22 @@ func TestKnownBugRollbackIsUnnoticedIfAWitnessJoinedInLostEntries(t *testing.T) 
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestRestartedGroupIgnoresDeadNodesWhoseAddressesWereReused(t *testing.T) {
+	nodes := ringtest.NewRegistrations(1, 6)
+	placementMap := ringtest.NewMap(t, 16, 3, nodes)
+	for index, registration := range nodes[:3] {
+		node := placementMap.FindNodeByName(registration.Name)
+		node.Address, node.Health = nodes[index+3].Address, ring.Health{IsDown: true, IsDead: true}
+	}
+	require.Empty(t, listAwaitedNodes(placementMap, isNodeUp))
+}
+
+// A replaced node is up in the map until its heartbeats are missed.
+func TestWitnessRoundCountsAReusedAddressOnce(t *testing.T) {
+	nodes := ringtest.NewRegistrations(1, 4)
+	nodes[0].Address = nodes[1].Address
+	addresses, _ := runWitnessRound(t, ringtest.NewMap(t, 16, 3, nodes),
+		map[string]time.Duration{nodes[3].Address: time.Millisecond})
+	require.ElementsMatch(t, []string{nodes[1].Address, nodes[2].Address, nodes[3].Address}, addresses)
+}
