@@ -6,6 +6,6 @@
 
 **Cause.** Retention trusted a checkpoint whose manifest was readable. Since it runs before the first write, it also did so on a full disk.
 
-**Fix.** A checkpoint is read against its checksums before the files that precede it are removed. That costs one read of each checkpoint. One without a list of checksums is not verified.
+**Fix.** A checkpoint is read against its checksums before the files that precede it are removed. That costs one read of each checkpoint. One without a list of checksums needed [another fix](bug-unverified-checkpoint-expires-intact-one.md).
 
 **Test.** `TestRetentionKeepsTheCheckpointBeforeADamagedOne` in `internal/meta/archive`.

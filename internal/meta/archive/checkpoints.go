@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"errors"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -192,14 +191,9 @@ func verifyRetainedCheckpoint(
 	}
 	for index, kept := range slices.Backward(checkpoints) {
 		if index > 0 && !kept.createdAt.After(cutoff) {
-			if _, err := os.Stat(filepath.Join(kept.directory, checksumsRecordName)); errors.Is(err, os.ErrNotExist) {
-				break // Release 0.3.0 wrote no checksums, and its checkpoints must expire too.
-			}
-			scrub := verifier{
-				current: map[string]verifiedFile{}, scrubNumber: 1, scrubDeadline: time.Now().Add(math.MaxInt64),
-			}
-			err := scrub.verifyCheckpoint(ctx, kept.directory)
-			if err == nil {
+			// An encrypted checkpoint of release 0.3.0 cannot be verified, and the files before it must expire too.
+			err := verifyWholeCheckpoint(ctx, kept.directory)
+			if err == nil || damage == nil && errors.Is(err, errNoRecoveryKey) {
 				break
 			}
 			cutoff, damage = kept.createdAt.Add(-time.Nanosecond), errors.Join(damage, err)

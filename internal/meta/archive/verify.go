@@ -7,9 +7,14 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/meta/consensus/checkpoint"
 )
 
 const (
@@ -101,6 +106,16 @@ func (v *verifier) verifyChain(ctx context.Context, stored *chain, newest stored
 		return fmt.Errorf("%w: %w", errLogDamaged, err)
 	}
 	return v.verifyCheckpoint(ctx, newest.directory)
+}
+
+// verifyWholeCheckpoint reads every file of the checkpoint in directory. Release 0.3.0 wrote no checksumsRecordName,
+// so its checkpoints are compared with their manifests, which returns errNoRecoveryKey for an encrypted one.
+func verifyWholeCheckpoint(ctx context.Context, directory string) error {
+	if _, err := os.Stat(filepath.Join(directory, checksumsRecordName)); errors.Is(err, os.ErrNotExist) {
+		return checkpoint.VerifyBackup(ctx, encryptedFS{FS: vfs.Default, backupDirectory: directory}, directory)
+	}
+	scrub := verifier{current: map[string]verifiedFile{}, scrubNumber: 1, scrubDeadline: time.Now().Add(math.MaxInt64)}
+	return scrub.verifyCheckpoint(ctx, directory)
 }
 
 func (v *verifier) verifyCheckpoint(ctx context.Context, directory string) error {

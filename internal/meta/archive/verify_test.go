@@ -125,3 +125,46 @@ func TestRetentionStartsFromTheIntactCheckpointBeforeADamagedOne(t *testing.T) {
 	require.NoDirExists(t, checkpoints[0].directory)
 	require.DirExists(t, checkpoints[1].directory)
 }
+
+func TestRetentionVerifiesACheckpointWithoutAChecksumsRecord(t *testing.T) {
+	for name, test := range map[string]struct {
+		// secondContent, unless empty, replaces each file of the second checkpoint, which has no checksumsRecordName.
+		secondContent                    string
+		hasDamagedThird, isFirstRetained bool
+	}{
+		"intact":                  {},
+		"intact before damage":    {hasDamagedThird: true},
+		"damaged":                 {secondContent: "damage", isFirstRetained: true},
+		"damaged before damage":   {secondContent: "damage", hasDamagedThird: true, isFirstRetained: true},
+		"encrypted":               {secondContent: agePrefix},
+		"encrypted before damage": {secondContent: agePrefix, hasDamagedThird: true, isFirstRetained: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 7)
+			addCheckpoint := func(content string) (directory string) {
+				f.runSeconds(4)
+				f.addCheckpoint()
+				directory = joinNumberedPath(f.writer.directory, checkpointPrefix, uint64(f.end.Index))
+				paths, err := filepath.Glob(filepath.Join(directory, "index", "*"))
+				require.NoError(t, err)
+				for _, path := range paths {
+					if content != "" {
+						require.NoError(t, errors.Join(os.Remove(path), os.WriteFile(path, []byte(content), fileMode)))
+					}
+				}
+				return directory
+			}
+			first := loadChain(f.directory, 1).checkpoints[0]
+			require.NoError(t, os.Remove(filepath.Join(addCheckpoint(test.secondContent), checksumsRecordName)))
+			if test.hasDamagedThird {
+				addCheckpoint("damage")
+			}
+			var archiver follower
+			archiver.Directory, archiver.Logger = f.directory, slog.New(slog.DiscardHandler)
+			archiver.Retention = time.Since(getTestTime(60_000))
+
+			archiver.applyRetention(t.Context())
+			require.Equal(t, test.isFirstRetained, loadChain(f.directory, 1).checkpoints[0].index == first.index)
+		})
+	}
+}

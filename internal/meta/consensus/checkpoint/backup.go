@@ -125,12 +125,7 @@ func StageBackup(
 		files, expectedChecksums[file.Name] = append(files, file.CheckpointFile), file.CRC64NVME
 	}
 	verifyFile := func(ctx context.Context, file wire.CheckpointFile) error {
-		checksum, err := computeChecksum(ctx, fileSystem, stagedDirectory, file)
-		if expected := expectedChecksums[file.Name]; err == nil && checksum != expected {
-			err = fmt.Errorf("backup file %s is corrupt: its checksum is %d, expected %d",
-				file.Name, checksum, expected)
-		}
-		return err
+		return verifyChecksum(ctx, fileSystem, stagedDirectory, BackupFile{file, expectedChecksums[file.Name]})
 	}
 	read := newLocalReader(fileSystem, fileSystem.PathJoin(directory, filesDirectory))
 	// A backup may be on a hard disk, which reads one file at a time fastest.
@@ -138,6 +133,29 @@ func StageBackup(
 		return model.AppliedPosition{}, err
 	}
 	return model.AppliedPosition{Index: backup.Index, Record: backup.Record}, nil
+}
+
+// VerifyBackup returns an error unless the files of the backup in directory match its manifest.
+func VerifyBackup(ctx context.Context, fileSystem vfs.FS, directory string) error {
+	backup, err := readManifest(fileSystem, directory)
+	if err != nil {
+		return err
+	}
+	for _, file := range backup.Files {
+		if err := verifyChecksum(ctx, fileSystem, fileSystem.PathJoin(directory, filesDirectory), file); err != nil {
+			return fmt.Errorf("verify %s: %w", directory, err)
+		}
+	}
+	return nil
+}
+
+func verifyChecksum(ctx context.Context, fileSystem vfs.FS, directory string, file BackupFile) error {
+	checksum, err := computeChecksum(ctx, fileSystem, directory, file.CheckpointFile)
+	if err == nil && checksum != file.CRC64NVME {
+		return fmt.Errorf("backup file %s is corrupt: its checksum is %d, expected %d",
+			file.Name, checksum, file.CRC64NVME)
+	}
+	return err
 }
 
 func readManifest(fileSystem vfs.FS, directory string) (*Backup, error) {
