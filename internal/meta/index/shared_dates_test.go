@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
 )
@@ -17,7 +18,7 @@ func TestDeletedObjectSharesItsDateOnlyWithItsOwnKey(t *testing.T) {
 	var collidingKeys []string
 	keysBySlot := map[uint64][]string{}
 	for number := 0; len(collidingKeys) < 3; number++ {
-		slot := rows.HashChange(bucket, formatKey(number)).GetSlot()
+		slot := rows.HashObjectName("photos", formatKey(number)).GetSlot()
 		keysBySlot[slot] = append(keysBySlot[slot], formatKey(number))
 		collidingKeys = keysBySlot[slot]
 	}
@@ -64,6 +65,24 @@ func TestNewObjectsRecordTheLaterDateOfADeletedOne(t *testing.T) {
 	}
 	f.requireCommit(f.buildPut(bucket, "other"))
 	require.Zero(t, f.resolveObject("photos", "other", model.LatestVersion).HiddenDate)
+}
+
+func TestRecreatedBucketKeepsTheDatesOfDeletedObjects(t *testing.T) {
+	t.Parallel()
+	for _, clockOffset := range []time.Duration{0, time.Hour} {
+		f := newFixture(t, 1)
+		bucket := f.createBucket(model.Bucket{Name: "photos"})
+		deletedDate := f.commitWithClockOffset(clockOffset, f.buildPut(bucket, "photo"))
+		f.requireCommit(buildDelete(bucket, "photo", model.LatestVersion))
+		f.requireCommit(indexcmd.Command{DeleteBucket: &bucket})
+		for _, name := range []string{"photos", "other"} {
+			f.requireCommit(f.buildPut(f.createBucket(model.Bucket{Name: name}), "photo"))
+		}
+		object := f.resolveObject("photos", "photo", model.LatestVersion)
+		require.True(t, object.SharesDate)
+		require.Equal(t, deletedDate.Unix(), max(object.ModifiedAt/1000, object.HiddenDate))
+		require.False(t, f.resolveObject("other", "photo", model.LatestVersion).SharesDate)
+	}
 }
 
 func TestRemovalOfAMarkerRecordsTheLaterDateOfARemovedVersion(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"photostore/internal/meta/index/rows"
 )
 
+func (k keyState) hashName() rows.ChangeHash { return rows.HashObjectName(k.bucket.Name, k.Key) }
+
 // isDateShared returns model.Object.SharesDate for an object that is about to become the current one of key.
 func (t *Transaction) isDateShared(key keyState, object *model.Object) bool {
 	date := object.ModifiedAt / millisecondsPerSecond
@@ -15,7 +17,7 @@ func (t *Transaction) isDateShared(key keyState, object *model.Object) bool {
 	case key.current != nil && hasSameDate(&key.current.Object, object):
 		return true
 	}
-	return date <= t.MaxHiddenDate && t.ReadHiddenDate(key.ObjectKey).MatchesKey(key.ObjectKey, date)
+	return date <= t.MaxHiddenDate && t.ReadHiddenDate(key.hashName()).MatchesKey(key.hashName(), date)
 }
 
 // findLaterHiddenDate returns model.Object.HiddenDate for an object that is about to become the current one of key.
@@ -24,7 +26,7 @@ func (t *Transaction) findLaterHiddenDate(key keyState, object *model.Object) in
 	if t.Format < model.Format4 || date >= t.MaxHiddenDate {
 		return 0
 	}
-	if hiddenDate := t.ReadHiddenDate(key.ObjectKey).GetDate(key.ObjectKey); hiddenDate > date {
+	if hiddenDate := t.ReadHiddenDate(key.hashName()).GetDate(key.hashName()); hiddenDate > date {
 		return hiddenDate
 	}
 	return 0
@@ -62,8 +64,8 @@ func (t *Transaction) recordHiddenDate(key keyState) {
 	if date < minDate {
 		return
 	}
-	if row := t.ReadHiddenDate(key.ObjectKey); row.GetDate(key.ObjectKey) < date {
-		t.setRow(rows.EncodeHiddenDateKey(key.ObjectKey), row.EncodeWithKey(key.ObjectKey, date, minDate))
+	if row := t.ReadHiddenDate(key.hashName()); row.GetDate(key.hashName()) < date {
+		t.setRow(rows.EncodeHiddenDateKey(key.hashName()), row.EncodeWithKey(key.hashName(), date, minDate))
 		t.MaxHiddenDate = max(t.MaxHiddenDate, date)
 	}
 }

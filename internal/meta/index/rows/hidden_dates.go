@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-
-	"photostore/internal/cluster/indexcmd"
 )
 
 // maxHiddenHashCount bounds a row of TableHiddenDate, and is part of the format.
@@ -25,10 +23,16 @@ type hiddenEntry struct {
 	date int64
 }
 
+// HashObjectName returns the target of the functions in this file, and is part of the format. It takes bucketName
+// because a bucket that is deleted and created again has another ID, while its objects have the same URLs.
+func HashObjectName(bucketName, key string) ChangeHash {
+	return HashChange(0, bucketName+"/"+key)
+}
+
 // GetDate returns the highest date of target's deleted objects, or zero if the row has no entry for it.
-func (h HiddenDate) GetDate(target indexcmd.ObjectKey) int64 {
+func (h HiddenDate) GetDate(target ChangeHash) int64 {
 	for _, entry := range h.entries {
-		if entry.hash == HashChange(target.Bucket, target.Key) {
+		if entry.hash == target {
 			return entry.date
 		}
 	}
@@ -36,16 +40,15 @@ func (h HiddenDate) GetDate(target indexcmd.ObjectKey) int64 {
 }
 
 // MatchesKey reports whether an object of target with that date or a later one may have been deleted.
-func (h HiddenDate) MatchesKey(target indexcmd.ObjectKey, date int64) bool {
+func (h HiddenDate) MatchesKey(target ChangeHash, date int64) bool {
 	return date <= max(h.overflowDate, h.GetDate(target))
 }
 
 // EncodeWithKey returns the value of a row that has date for target, and the other entries of h from minDate on.
-func (h HiddenDate) EncodeWithKey(target indexcmd.ObjectKey, date, minDate int64) []byte {
-	hash := HashChange(target.Bucket, target.Key)
+func (h HiddenDate) EncodeWithKey(target ChangeHash, date, minDate int64) []byte {
 	entries := slices.DeleteFunc(slices.Clone(h.entries),
-		func(entry hiddenEntry) bool { return entry.hash == hash || entry.date < minDate })
-	entries = append(entries, hiddenEntry{hash, date})
+		func(entry hiddenEntry) bool { return entry.hash == target || entry.date < minDate })
+	entries = append(entries, hiddenEntry{target, date})
 	slices.SortStableFunc(entries, func(a, b hiddenEntry) int { return cmp.Compare(a.date, b.date) })
 	overflowDate := h.overflowDate
 	if len(entries) > maxHiddenHashCount {
@@ -60,12 +63,12 @@ func (h HiddenDate) EncodeWithKey(target indexcmd.ObjectKey, date, minDate int64
 
 // EncodeHiddenDateKey returns the key of target's row in TableHiddenDate. Object keys share these rows,
 // so the table is bounded and retains no name.
-func EncodeHiddenDateKey(target indexcmd.ObjectKey) []byte {
-	return TableHiddenDate.EncodeNumber(HashChange(target.Bucket, target.Key).GetSlot())
+func EncodeHiddenDateKey(target ChangeHash) []byte {
+	return TableHiddenDate.EncodeNumber(target.GetSlot())
 }
 
 // ReadHiddenDate returns the row of target's slot, or the zero value.
-func (r *Reader) ReadHiddenDate(target indexcmd.ObjectKey) (row HiddenDate) {
+func (r *Reader) ReadHiddenDate(target ChangeHash) (row HiddenDate) {
 	value := r.Get(EncodeHiddenDateKey(target))
 	if value == nil {
 		return row
