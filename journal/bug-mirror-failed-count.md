@@ -6,6 +6,8 @@
 
 **Cause.** A change and a scan each left a retry, and the status counted retries.
 
-**Fix.** The mirror counts the retries of each key in memory. Beyond 131,072 failed keys the count can still be too high.
+**Fix.** The queue has a row for each failed key, which a start rebuilds after release 0.3.0. The first fix counted in memory, and was still wrong beyond 131,072 keys.
 
-**Test.** `TestFailedCountIsTheNumberOfFailedKeys`.
+**Cost.** A start reads those rows.
+
+**Test.** `TestFailedCountIsTheNumberOfFailedKeys`, `TestFailedCountIsExactForManyKeys` and `TestFailedCountFollowsRetriesOfAnEarlierRelease`.

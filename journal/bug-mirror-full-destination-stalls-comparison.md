@@ -1,11 +1,13 @@
-# A full destination stalls a hold's comparison until `mirror accept`
+# A full destination stalled a hold's comparison until `mirror accept`
 
-**Found by** the independent test of recent fixes, in one run.
+**Found by** the independent test of recent fixes.
 
-**How it showed.** With 3,000 missing objects, the comparison did not end and `held.jsonl` stayed empty. Repeated early acceptances ended it.
+**How it showed.** With 3,000 missing objects, the comparison did not end and `held.jsonl` stayed empty.
 
-**Cause.** The scan's uploads wait for space, and [move to the retries](bug-mirror-full-destination-deadlocks-hold.md) only after an acceptance.
+**Cause.** The scan's uploads waited for space, and [moved to the retries](bug-mirror-full-destination-deadlocks-hold.md) only after an acceptance.
 
-**Fix.** **Open**, and no fix was built. They could move there at once, but a destination that only throttles would then show many failed changes.
+**Fix.** During the comparison they move there after four attempts, and [stay in the lag](bug-mirror-retries-hide-lag.md).
 
-**Test.** `TestKnownBugFullDestinationStallsTheComparisonBeforeAnAcceptance`.
+**Cost.** A destination that only throttles can show failed changes during a hold.
+
+**Test.** `TestFullDestinationEndsAComparisonAndKeepsTheLag`.

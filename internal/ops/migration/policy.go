@@ -24,7 +24,11 @@ func (l *oneOrMany[T]) UnmarshalJSON(data []byte) error {
 }
 
 // wildcardPattern is an action or a resource of a policy. It ignores case, which can only add matches.
-type wildcardPattern struct{ expression *regexp.Regexp }
+type wildcardPattern struct {
+	expression *regexp.Regexp
+	// exactExpression respects case. It is nil if the pattern has a variable.
+	exactExpression *regexp.Regexp
+}
 
 func (p *wildcardPattern) UnmarshalText(text []byte) (err error) {
 	pattern, _, hasVariable := strings.Cut(string(text), "${")
@@ -33,6 +37,9 @@ func (p *wildcardPattern) UnmarshalText(text []byte) (err error) {
 	}
 	pattern = strings.NewReplacer(`\*`, ".*", `\?`, ".").Replace(regexp.QuoteMeta(pattern))
 	p.expression, err = regexp.Compile("(?is)^" + pattern + "$")
+	if err == nil && !hasVariable {
+		p.exactExpression, err = regexp.Compile("(?s)^" + pattern + "$")
+	}
 	return err
 }
 
@@ -42,7 +49,13 @@ func mayMatch(patterns []wildcardPattern, value string) bool {
 		slices.ContainsFunc(patterns, func(p wildcardPattern) bool { return p.expression.MatchString(value) })
 }
 
+func matchesExactly(patterns []wildcardPattern, value string) bool {
+	return slices.ContainsFunc(patterns,
+		func(p wildcardPattern) bool { return p.exactExpression != nil && p.exactExpression.MatchString(value) })
+}
+
 type policyStatement struct {
+	Principal        any
 	Effect           string
 	Action, Resource oneOrMany[wildcardPattern]
 	Condition        map[string]map[string]any
@@ -58,6 +71,17 @@ func (s *policyStatement) dependsOnClient() bool {
 		}
 	}
 	return false
+}
+
+// allowsAllReads reports whether the statement certainly lets every client read resource.
+func (s *policyStatement) allowsAllReads(resource string) bool {
+	principal := s.Principal
+	if principalsByType, isMap := principal.(map[string]any); isMap {
+		principal = principalsByType["AWS"]
+	}
+	principals, _ := principal.([]any)
+	return s.Effect == "Allow" && len(s.Condition) == 0 && (principal == "*" || slices.Contains(principals, "*")) &&
+		matchesExactly(s.Action, "s3:GetObject") && matchesExactly(s.Resource, resource)
 }
 
 // readPolicy returns no statement if the bucket has no policy.
@@ -84,10 +108,12 @@ func (c *checker) isPublicAtSource(ctx context.Context, key string, hasPublicACL
 	}
 	resource := "arn:aws:s3:::" + c.Source.bucket + "/" + c.Source.prefix + key
 	dependsOnPolicy := !hasPublicACL && len(statements) > 0
+	isAllowed := hasPublicACL ||
+		slices.ContainsFunc(statements, func(s policyStatement) bool { return s.allowsAllReads(resource) })
 	for _, s := range statements {
 		// In MinIO, s3:GetObjectVersion includes s3:GetObject.
 		coversRead := mayMatch(s.Action, "s3:GetObject") || mayMatch(s.Action, "s3:GetObjectVersion")
-		if hasPublicACL && s.Effect == "Allow" || !coversRead || !mayMatch(s.Resource, resource) {
+		if isAllowed && s.Effect == "Allow" || !coversRead || !mayMatch(s.Resource, resource) {
 			continue
 		}
 		if s.dependsOnClient() {

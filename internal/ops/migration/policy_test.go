@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -97,4 +98,25 @@ func TestConditionOnGetObjectVersionDoesNotCountAsPublic(t *testing.T) {
 	target := openMockRemote(t, "",
 		"<Grant><Grantee><URI>global/AllUsers</URI></Grantee><Permission>READ</Permission></Grant>", "")
 	require.EqualValues(t, 1, runMockCheck(t, Options{Source: source, Target: target}).DifferentCount)
+}
+
+func TestConditionalAllowDoesNotRestrictAnUnconditionalOne(t *testing.T) {
+	const policy = `{"Statement": [
+		{"Effect": "Allow", "Principal": {"AWS": ["*"]}, "Action": "s3:GetObject", "Resource": "arn:aws:s3:::photos/p*"},
+		{"Effect": "Allow", "Action": "s3:*", "Condition": {"IpAddress": {"aws:SourceIp": "127.0.0.1"}}}]}`
+	target := openMockRemote(t, "",
+		"<Grant><Grantee><URI>global/AllUsers</URI></Grantee><Permission>READ</Permission></Grant>", "")
+	for replacement, expectedCount := range map[[2]string]int64{
+		{"", ""}:                  0,
+		{`{"AWS": ["*"]}`, `"*"`}: 0,
+		{`["*"]`, `["arn:aws:iam::123456789012:root"]`}: 1,
+		{"/p*", "/P*"}:                            1,
+		{"/p*", "/${aws:username}"}:               1,
+		{"GetObject", "PutObject"}:                1,
+		{`"Allow", "Action"`, `"Deny", "Action"`}: 1,
+	} {
+		source := openMockRemote(t, "", "", strings.Replace(policy, replacement[0], replacement[1], 1))
+		report := runMockCheck(t, Options{Source: source, Target: target})
+		require.Equal(t, expectedCount, report.DifferentCount, replacement)
+	}
 }

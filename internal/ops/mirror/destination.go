@@ -186,10 +186,16 @@ func (d *destination) enableVersioning(ctx context.Context, name string) error {
 }
 
 func (d *destination) listKeys(ctx context.Context, bucket, after string, maxCount int32) (page keyPage, err error) {
-	input := &s3.ListObjectsV2Input{Bucket: &bucket, MaxKeys: &maxCount, EncodingType: types.EncodingTypeUrl}
+	input := &s3.ListObjectsV2Input{Bucket: &bucket, MaxKeys: &maxCount}
 	if after != "" {
 		input.StartAfter = &after
 	}
+	return d.listFirstPage(ctx, input)
+}
+
+func (d *destination) listFirstPage(ctx context.Context, input *s3.ListObjectsV2Input) (page keyPage, err error) {
+	bucket := *input.Bucket
+	input.EncodingType = types.EncodingTypeUrl
 	// A store may return a truncated page without a key.
 	for pages := s3.NewListObjectsV2Paginator(d.client, input); len(page.keys) == 0 && pages.HasMorePages(); {
 		pageCtx, cancel := context.WithTimeout(ctx, requestTimeout)

@@ -212,3 +212,55 @@ func TestLatin1MetadataEqualsItsEncodedForm(t *testing.T) {
 	require.Equal(t, normalizeHeader(http.Header{"X-Amz-Meta-Title": {"Kes\xe4"}}),
 		normalizeHeader(http.Header{"X-Amz-Meta-Title": {"=?UTF-8?b?S2Vzw6Q=?="}}))
 }
+
+func TestKeyProbeDeletesItsVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		var deletedVersions []string
+		s.runLocked(func() {
+			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+				writer.Header().Set("X-Amz-Version-Id", "1")
+				if request.Method == http.MethodDelete {
+					deletedVersions = append(deletedVersions, request.URL.Query().Get("versionId"))
+				}
+				return false
+			}
+		})
+		require.NoError(t, m.destination.checkKey(t.Context(), location{"photos", "a" + minioDirectorySuffix}))
+		require.Equal(t, []string{"1"}, deletedVersions)
+	})
+}
+
+// countUploadsAfterGap compares an object whose attributes changed changeAge ago, at a bucket with ACLs disabled.
+func countUploadsAfterGap(t *testing.T, changeAge time.Duration, isHolding bool) (uploadCount int) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		s.changeAndWait("photo", "content")
+		history := &model.AttributeHistory{ChangedAt: time.Now().Add(-changeAge).UnixMilli()}
+		s.runLocked(func() {
+			s.editResolution = func(resolution *metaclient.Resolution) { resolution.Object.History = history }
+			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+				if isUpload(request) {
+					uploadCount++
+				} else if request.Method == http.MethodPut {
+					writer.WriteHeader(http.StatusBadRequest)
+				}
+				return request.URL.Query().Has("acl")
+			}
+		})
+		require.NoError(t, m.restartAtEndOfLog(t.Context(), isHolding))
+		time.Sleep(maxClockSkew + time.Minute)
+		if isHolding {
+			require.NoError(t, AcceptSource(m.Directory))
+			time.Sleep(time.Minute)
+		}
+	})
+	return uploadCount
+}
+
+func TestGapUploadsAChangedObjectIfACLsAreDisabled(t *testing.T) {
+	require.Equal(t, 1, countUploadsAfterGap(t, 0, false))
+	require.Zero(t, countUploadsAfterGap(t, time.Hour, false))
+}

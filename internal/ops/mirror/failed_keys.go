@@ -1,6 +1,8 @@
 package mirror
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -8,50 +10,128 @@ import (
 	"photostore/internal/base/codec"
 )
 
-// retryCounter counts the tasks of laneRetries for up to maxRememberedKeys keys. The zero value is empty.
-type retryCounter struct {
-	taskCounts map[objectName]int
-	// totalCount is the sum of taskCounts.
-	totalCount int
+// rebuiltTaskCount bounds the tasks in one write of rebuildFailedKeys.
+const rebuiltTaskCount = 4096
+
+// failedKey is the value of a rowFailed.
+type failedKey struct {
+	// TaskCount counts the key's tasks in laneRetries.
+	TaskCount int64 `cbor:"1,keyasint,omitempty"`
+	// ChangedAfter is zero unless the key's last attempt met a full or overloaded destination. The lag then covers
+	// the key from that time, in milliseconds since the Unix epoch.
+	ChangedAfter int64 `cbor:"2,keyasint,omitempty"`
 }
 
-func (c *retryCounter) addTask(name objectName) {
-	if c.taskCounts == nil {
-		c.taskCounts = map[objectName]int{}
-	}
-	if c.taskCounts[name] > 0 || len(c.taskCounts) < maxRememberedKeys {
-		c.taskCounts[name]++
-		c.totalCount++
-	}
+// failureTotals summarizes the rows of kind rowFailed.
+type failureTotals struct {
+	keyCount, taskCount int64
+	// overloadedKeyCount counts the rows with a ChangedAfter. oldestChange is at most each of those, or zero.
+	overloadedKeyCount, oldestChange int64
 }
 
-func (c *retryCounter) removeTask(name objectName) {
-	if c.taskCounts[name] == 0 {
+// addRow adds row with sign 1, and subtracts it with sign -1.
+func (t *failureTotals) addRow(row failedKey, sign int64) {
+	if row.TaskCount == 0 {
 		return
 	}
-	c.totalCount--
-	if c.taskCounts[name]--; c.taskCounts[name] == 0 {
-		delete(c.taskCounts, name)
+	t.keyCount += sign
+	t.taskCount += sign * row.TaskCount
+	if row.ChangedAfter != 0 {
+		t.overloadedKeyCount += sign
+		t.oldestChange = min(row.ChangedAfter, cmp.Or(t.oldestChange, row.ChangedAfter))
+	}
+	if t.overloadedKeyCount == 0 {
+		t.oldestChange = 0
+	}
+}
+
+// encodeFailedRowKey uses a digest, because release 0.3.0 would not erase the name after a rollback.
+func (n objectName) encodeFailedRowKey() []byte {
+	digest := sha256.Sum256(n.encodeRowKey(rowFailed))
+	return append([]byte{rowFailed}, digest[:16]...)
+}
+
+// countRetries records that the update changes the number of a key's tasks in laneRetries by delta.
+func (u *update) countRetries(name objectName, delta, changedAfter int64) {
+	if u.retryChanges == nil {
+		u.retryChanges = map[objectName]failedKey{}
+	}
+	u.retryChanges[name] = failedKey{u.retryChanges[name].TaskCount + delta, changedAfter}
+}
+
+func (u *update) storeFailedKeys() {
+	for name, row := range u.retryChanges {
+		var previous failedKey
+		rowKey := name.encodeFailedRowKey()
+		u.err = errors.Join(u.err, u.queue.readRow(rowKey, &previous))
+		if row.TaskCount += previous.TaskCount; row.TaskCount == 0 {
+			u.deleteRow(rowKey)
+		} else if row != previous {
+			u.setRow(rowKey, &row)
+		}
+		u.counters.failures.addRow(row, 1)
+		u.counters.failures.addRow(previous, -1)
 	}
 }
 
 func (q *queue) loadRetries() error {
 	rows, err := q.database.NewIter(
+		&pebble.IterOptions{LowerBound: []byte{rowFailed}, UpperBound: []byte{rowFailed + 1}})
+	if err != nil {
+		return err
+	}
+	for rows.First(); rows.Valid() && err == nil; rows.Next() {
+		var row failedKey
+		err = codec.Unmarshal(rows.Value(), &row)
+		q.counters.failures.addRow(row, 1)
+	}
+	if err = errors.Join(err, rows.Close()); err != nil {
+		return err
+	}
+	taskCount := q.counters.failures.taskCount
+	if taskCount != q.counters.TaskCounts[laneRetries] || taskCount > 0 && !q.state.HasCopiedKeys {
+		return q.rebuildFailedKeys()
+	}
+	return nil
+}
+
+// rebuildFailedKeys follows a process of release 0.3.0, which does not maintain the rows of kind rowFailed.
+func (q *queue) rebuildFailedKeys() error {
+	rows, err := q.database.NewIter(
 		&pebble.IterOptions{LowerBound: []byte{byte(laneRetries)}, UpperBound: []byte{byte(laneRetries + 1)}})
 	if err != nil {
 		return err
 	}
-	for rows.First(); rows.Valid() && err == nil && len(q.retries.taskCounts) < maxRememberedKeys; rows.Next() {
-		var failed task
-		err = codec.Unmarshal(rows.Value(), &failed)
-		q.retries.addTask(failed.Name)
+	err = q.updateTasks(func(u *update) {
+		u.counters.failures = failureTotals{}
+		u.err = u.batch.DeleteRange([]byte{rowFailed}, []byte{rowFailed + 1}, nil)
+	})
+	for rows.First(); rows.Valid() && err == nil; {
+		err = q.updateTasks(func(u *update) {
+			for ; rows.Valid() && u.err == nil && len(u.retryChanges) < rebuiltTaskCount; rows.Next() {
+				var failed task
+				u.err = codec.Unmarshal(rows.Value(), &failed)
+				u.countRetries(failed.Name, 1, failed.ChangedAfter)
+			}
+		})
 	}
 	return errors.Join(err, rows.Close())
 }
 
-// countFailedKeys counts a key beyond the first maxRememberedKeys once for each of its tasks.
 func (q *queue) countFailedKeys() int64 {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.counters.TaskCounts[laneRetries] - int64(q.retries.totalCount-len(q.retries.taskCounts))
+	_, counts := q.getState()
+	return counts.failures.keyCount
+}
+
+// findLagStart returns the time from which the lag covers tasks, in milliseconds since the Unix epoch.
+func (s *state) findLagStart(tasks []loadedTask) int64 {
+	oldest := s.FollowedAt
+	for _, loaded := range tasks {
+		if loaded.lane == laneScan || loaded.lane == laneHeld {
+			oldest = min(oldest, s.ScanCoversAfter)
+		} else if loaded.ChangedAfter != 0 {
+			oldest = min(oldest, loaded.ChangedAfter)
+		}
+	}
+	return oldest
 }

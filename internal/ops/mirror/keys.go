@@ -81,10 +81,26 @@ func (d *destination) probeKey(ctx context.Context, target location) (isKept boo
 func (d *destination) probeDirectorySuffix(ctx context.Context, bucket string) (isKept bool, err error) {
 	prefix := "photostore-probe-" + rand.Text()
 	key := prefix + minioDirectorySuffix
-	if _, err := d.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &bucket, Key: &key}); err != nil {
+	output, err := d.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &bucket, Key: &key})
+	if err != nil {
 		return false, err
 	}
 	header, err := d.headObject(ctx, location{bucket, prefix + "/"})
-	_ = d.deleteObject(ctx, location{bucket, key})
+	input := &s3.DeleteObjectInput{Bucket: &bucket, Key: &key, VersionId: output.VersionId}
+	if _, err := d.client.DeleteObject(ctx, input); err != nil { // The access key may be unable to delete a version.
+		_ = d.deleteObject(ctx, location{bucket, key})
+	}
 	return header == nil, err
+}
+
+// isCopyAbsent serves a key that the destination or its proxy refuses in a path. It is false after any error.
+func (s *keySync) isCopyAbsent(ctx context.Context) bool {
+	var isCopied bool // The listing of MinIO may omit such a key.
+	if err := s.queue.readRow(s.name.encodeRowKey(rowCopied), &isCopied); err != nil || isCopied {
+		return false
+	}
+	prefix, _, _ := strings.Cut(s.name.Key, "\x00") // MinIO refuses U+0000 in a prefix too.
+	page, err := s.destination.listFirstPage(ctx,
+		&s3.ListObjectsV2Input{Bucket: new(s.Buckets[s.name.Bucket]), Prefix: &prefix, MaxKeys: new(int32(2))})
+	return err == nil && !slices.Contains(page.keys, s.name.Key) && (page.nextKey == "" || page.nextKey > s.name.Key)
 }

@@ -73,20 +73,10 @@ func TestKnownBugLateWriteRevivesAnObjectUntilItsRecheck(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
-func TestKnownBugFullDestinationStallsTheComparisonBeforeAnAcceptance(t *testing.T) {
+func TestKnownBugGapDuringAHoldKeepsAHiddenPublicACL(t *testing.T) {
 	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		s, m, stop := startMockMirror(t, 0)
-		defer stop()
-		require.NoError(t, m.beginHold("a test"))
-		s.runLocked(func() { s.source["photo"], s.writeStatus = "content", http.StatusServiceUnavailable })
-		require.NoError(t, m.restartAtEndOfLog(t.Context(), false))
-		time.Sleep(logReadDuration)
-		s.runLocked(func() {
-			if s.report.IsScanning {
-				violation = fmt.Errorf("the comparison of one key has not ended after %s", logReadDuration)
-			}
-		})
-	})
+	if countUploadsAfterGap(t, 0, true) == 0 {
+		violation = errors.New("no upload has replaced the ACL that the destination hides")
+	}
 	knownbug.ExpectFailure(t, violation)
 }

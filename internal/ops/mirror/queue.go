@@ -58,6 +58,8 @@ const (
 	rowHeldAction = 'A'
 	// rowCopied marks a key with a slash that has a copy, because MinIO does not list p/q while p exists.
 	rowCopied = 'K'
+	// rowFailed maps the digest of a key with tasks in laneRetries to a failedKey.
+	rowFailed = 'F'
 	// rowChain begins the rows of pebblecheck.Chain.
 	rowChain = 'L'
 )
@@ -75,7 +77,8 @@ func (n objectName) encodeRowKey(kind byte) []byte {
 // task asks for one key to be made equal. Its row's key is its lane, its due time and a sequence number.
 type task struct {
 	Name objectName `cbor:"1,keyasint"`
-	// ChangedAfter is zero unless the task is for a change in the log. It is in milliseconds since the Unix epoch.
+	// ChangedAfter is zero unless the task is for a change in the log, or sets failedKey.ChangedAfter.
+	// It is in milliseconds since the Unix epoch.
 	ChangedAfter int64 `cbor:"2,keyasint,omitempty"`
 	FailureCount int   `cbor:"3,keyasint,omitempty"`
 	// IfAbsent means that there is nothing to do if the source has the key.
@@ -108,6 +111,8 @@ type counters struct {
 	TaskCounts   [laneCount]int64
 	// deletionCount counts the rows of kind rowDeletion. It is not stored.
 	deletionCount int64
+	// failures is not stored either.
+	failures failureTotals
 }
 
 // queue is the durable state of a mirror. It is safe for concurrent use.
@@ -123,7 +128,6 @@ type queue struct {
 	mutex    sync.Mutex
 	state    state
 	counters counters
-	retries  retryCounter
 	// No task of a lane precedes its floor. The tasks before its cursor have been handed out, and
 	// every new one follows it. Both spare the reads the tombstones of finished tasks.
 	floors, cursors [laneCount][]byte
@@ -195,6 +199,8 @@ type update struct {
 	batch    *pebble.Batch
 	counters counters
 	err      error
+	// retryChanges has a difference in each failedKey.TaskCount.
+	retryChanges map[objectName]failedKey
 }
 
 func (u *update) setRow(rowKey []byte, value any) {
@@ -219,7 +225,7 @@ func (u *update) addTaskAt(selected lane, earliest int64, added task) {
 	u.counters.LastSequence++
 	u.counters.TaskCounts[selected]++
 	if selected == laneRetries {
-		u.queue.retries.addTask(added.Name)
+		u.countRetries(added.Name, 1, added.ChangedAfter)
 	}
 	u.setRow(encodeTaskKey(selected, dueAt, u.counters.LastSequence), &added)
 	wait.Notify(u.queue.wakeups[selected])
@@ -228,7 +234,7 @@ func (u *update) addTaskAt(selected lane, earliest int64, added task) {
 func (u *update) removeTask(removed storedTask) {
 	u.counters.TaskCounts[removed.lane]--
 	if removed.lane == laneRetries {
-		u.queue.retries.removeTask(removed.Name)
+		u.countRetries(removed.Name, -1, 0)
 	}
 	u.deleteRow(removed.rowKey)
 }
@@ -262,6 +268,7 @@ func (q *queue) commitUpdate(options *pebble.WriteOptions, edit func(*update)) e
 	u := update{queue: q, batch: q.database.NewBatch(), counters: q.counters}
 	defer u.batch.Close()
 	edit(&u)
+	u.storeFailedKeys()
 	if u.setRow([]byte{rowCounters}, &u.counters); u.err == nil {
 		u.err = q.chain.Commit(u.batch, options)
 	}

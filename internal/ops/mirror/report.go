@@ -90,6 +90,9 @@ func (m *mirror) buildReport() (model.MirrorReport, error) {
 	if stored.hasUnfinishedScan(counts) {
 		oldestChange = min(oldestChange, stored.ScanCoversAfter)
 	}
+	if counts.failures.overloadedKeyCount > 0 {
+		oldestChange = min(oldestChange, counts.failures.oldestChange)
+	}
 	taskCounts := counts.TaskCounts
 	report := model.MirrorReport{
 		Name: m.Name, Destination: m.Destination.Endpoint, Directory: m.Directory, CurrentAt: oldestChange,

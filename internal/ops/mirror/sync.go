@@ -79,6 +79,8 @@ type keySync struct {
 	existsAtSource bool
 	// hasUploadedDuringHold means that the last attempt has found no change to hold, and begun an upload.
 	hasUploadedDuringHold bool
+	// retryChangedAfter is task.ChangedAfter of the retry.
+	retryChangedAfter int64
 }
 
 // runTasks replaces tasks, which belong to one key, with whatever remains to be done. It fails only
@@ -103,7 +105,7 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 			s.overwrittenAfter = min(s.overwrittenAfter, loaded.OverwrittenAfter)
 		}
 	}
-	_, before := m.queue.getState()
+	initial, before := m.queue.getState()
 	var result outcome
 	var err error
 	if isNeeded && m.Buckets[s.name.Bucket] != "" {
@@ -116,6 +118,9 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 		if err := m.recordFailedKey(s.name); err != nil {
 			return err
 		}
+	}
+	if isOverload(err) {
+		s.retryChangedAfter = initial.findLagStart(tasks)
 	}
 	// A task that is still in the queue may be for an earlier overwrite or change of the ACL.
 	if err == nil && result == outcomeEqual && !s.reliesOnETag && !s.mayKeepHiddenACL {
@@ -152,6 +157,7 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 		retry := task{
 			Name: s.name, FailureCount: failureCount + 1, MayHaveLateWrite: s.mayHaveLateWrite,
 			FirstDelayedAt: s.firstDelayedAt, OverwrittenAfter: s.overwrittenAfter, ChangesACL: s.changesACL,
+			ChangedAfter: s.retryChangedAfter,
 		}
 		u.addTask(laneRetries, min(retryDelayStep*time.Duration(retry.FailureCount), maxLaneRetryDelay), retry)
 	case result == outcomeHeld || result == outcomeHeldAgain:
@@ -187,6 +193,12 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 		// The held deletes may have to free that space, and they wait for the end of the comparison.
 		if attempt >= maxAttempts && !isOverload(err) || s.isWaitingForSpace(err) && s.isSourceAccepted() {
 			return result, err
+		}
+		// The operator needs the complete HeldKeysFile before an acceptance.
+		if attempt >= maxAttempts && s.isWaitingForSpace(err) {
+			if _, _, isComparing, _ := s.queue.readComparison(); isComparing { // runReports fails for that error.
+				return result, err
+			}
 		}
 		// After the hold, they wait for a worker of laneHeld.
 		if stored, counts := s.queue.getState(); stored.HoldReason == "" && counts.TaskCounts[laneHeld] > 0 &&
@@ -299,7 +311,11 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 			return outcomeDeletionDelayed, err
 		}
 	}
-	return s.syncDeletion(ctx, isHolding)
+	result, err := s.syncDeletion(ctx, isHolding)
+	if getStatus(err) == http.StatusBadRequest && s.isCopyAbsent(ctx) {
+		return outcomeEqual, nil
+	}
+	return result, err
 }
 
 func (s *keySync) getTarget() location { return location{s.Buckets[s.name.Bucket], s.name.Key} }
@@ -378,6 +394,10 @@ func (s *keySync) resetACL(ctx context.Context, object *model.Object) (needsUplo
 	err = s.recordWrite(s.destination.updateObject(ctx, s.getTarget(), object, difference{inACL: true}))
 	if !isRefusal(err) || isOverload(err) {
 		return false, err
+	}
+	// In a gap of the log, only the history shows a change. It does not tell the ACL from the tags.
+	if s.mayBeEqual && object.History != nil && object.History.ChangedAt >= s.overwrittenAfter {
+		s.changesACL = true
 	}
 	s.mayKeepHiddenACL = !s.changesACL
 	return s.changesACL, nil

@@ -1,0 +1,97 @@
+package mirror
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFailedCountIsExactForManyKeys(t *testing.T) {
+	const keyCount = maxRememberedKeys + 10
+	q, err := openQueue(t.TempDir(), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer q.database.Close()
+	require.NoError(t, q.updateTasks(func(u *update) {
+		for index := range keyCount + 5 {
+			u.addTask(laneRetries, 0, task{Name: objectName{Key: fmt.Sprint(min(index, keyCount-1))}})
+		}
+	}))
+	require.EqualValues(t, keyCount, q.countFailedKeys())
+}
+
+func TestFailedCountFollowsRetriesOfAnEarlierRelease(t *testing.T) {
+	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+	q, err := openQueue(directory, logger)
+	require.NoError(t, err)
+	require.NoError(t, q.updateTasks(func(u *update) {
+		for _, key := range []string{"a", "a", "b"} {
+			u.addTask(laneRetries, 0, task{Name: objectName{Key: "finished after the rollback"}})
+			u.setRow(encodeTaskKey(laneRetries, 0, u.counters.LastSequence), &task{Name: objectName{Key: key}})
+		}
+	}))
+	require.NoError(t, q.database.Close())
+	q, err = openQueue(directory, logger)
+	require.NoError(t, err)
+	defer q.database.Close()
+	_, tasks := takeKeys(t, q, laneRetries, 10)
+	for index, expectedCount := range []int64{2, 2, 1} {
+		require.Equal(t, expectedCount, q.countFailedKeys())
+		require.NoError(t, q.updateTasks(func(u *update) { u.removeTask(tasks[index]) }))
+	}
+	require.Zero(t, q.countFailedKeys())
+}
+
+func TestFullDestinationEndsAComparisonAndKeepsTheLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer func() { stop() }()
+		startedAt := time.Now().UnixMilli()
+		require.NoError(t, m.beginHold("a test"))
+		s.runLocked(func() { s.source["photo"], s.writeStatus = "content", http.StatusServiceUnavailable })
+		require.NoError(t, m.restartAtEndOfLog(t.Context(), false))
+		for range 3 {
+			time.Sleep(logReadDuration + time.Second)
+			s.runLocked(func() {
+				require.False(t, s.report.IsScanning)
+				require.LessOrEqual(t, s.report.CurrentAt, startedAt)
+			})
+			stop()
+			_, stop = s.startMirror(t, m.Directory, 0)
+		}
+		s.runLocked(func() { s.writeStatus = 0 })
+		time.Sleep(time.Minute)
+		s.runLocked(func() {
+			require.Equal(t, s.source, s.destination)
+			require.Greater(t, s.report.CurrentAt, startedAt)
+			require.Zero(t, s.report.FailedCount)
+		})
+	})
+}
+
+func TestRefusedDeleteEndsOnlyIfTheListingLacksTheKey(t *testing.T) {
+	for listedKey, expectedCount := range map[string]int64{"photo": 1, "photo2": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			s, _, stop := startMockMirror(t, 0)
+			defer stop()
+			s.runLocked(func() {
+				s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+					if strings.HasSuffix(request.URL.Path, "/photo") {
+						writer.WriteHeader(http.StatusBadRequest)
+					} else {
+						fmt.Fprintf(writer, "<Result><Contents><Key>%s</Key></Contents></Result>", listedKey)
+					}
+					return true
+				}
+			})
+			s.changeAndWait("photo", "")
+			time.Sleep(time.Minute)
+			s.runLocked(func() { require.Equal(t, expectedCount, s.report.FailedCount) })
+		})
+	}
+}

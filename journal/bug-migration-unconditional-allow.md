@@ -1,0 +1,11 @@
+# `check-migration` reported public objects beside a conditional Allow
+
+**Found by** the independent test of recent fixes.
+
+**How it showed.** MinIO allowed every read, and `s3:*` from one address. Each public copy counted as different.
+
+**Cause.** Any matching statement with a condition on the client made the source count as private.
+
+**Fix.** Other Allow statements are ignored if one without a condition certainly covers every client and the key.
+
+**Test.** `TestConditionalAllowDoesNotRestrictAnUnconditionalOne`.
