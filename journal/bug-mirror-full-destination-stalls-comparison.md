@@ -11,3 +11,4 @@
 **Cost.** A destination that only throttles can show failed changes during a hold.
 
 **Test.** `TestFullDestinationEndsAComparisonAndKeepsTheLag`.
+`TestAcceptanceCoversOnlyListedChanges` used this stall as its backlog. Its uploads now block instead, and its assertions are the same.

@@ -1,10 +1,12 @@
 package mirror
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,10 +17,19 @@ import (
 
 func TestAcceptanceCoversOnlyListedChanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, m, stop := startMockMirror(t, 0)
+		blockedCtx, resumeUploads := context.WithCancel(t.Context())
+		s := &mockSites{source: map[string]string{}, destination: map[string]string{}, changeTimes: map[string]int64{}}
+		var isBlocked atomic.Bool
+		s.beforePut = func() {
+			if isBlocked.Load() {
+				<-blockedCtx.Done()
+			}
+		}
+		m, stop := s.startMirror(t, t.TempDir(), 0)
 		defer stop()
+		defer resumeUploads()
 		s.changeAndWait("lost", "last copy")
-		s.runLocked(func() { s.writeStatus = http.StatusServiceUnavailable })
+		isBlocked.Store(true)
 		for index := range 2 * m.Concurrency {
 			s.changeSource(fmt.Sprint("backlog", index), "content")
 		}
@@ -28,7 +39,7 @@ func TestAcceptanceCoversOnlyListedChanges(t *testing.T) {
 
 		require.NoError(t, AcceptSource(m.Directory))
 		time.Sleep(time.Minute)
-		s.runLocked(func() { s.writeStatus = 0 })
+		resumeUploads()
 		time.Sleep(time.Minute)
 		s.runLocked(func() {
 			require.Contains(t, s.destination, "lost")
