@@ -6,7 +6,10 @@
 
 **Cause.** That setting refuses PutObjectAcl, and only a log entry [made the mirror upload the object again](bug-mirror-hidden-acl.md).
 
-**Fix.** A comparison also does so if the object's tags or ACL have changed since the gap began, which format 4 records. The bug is **open** if a hold covers that comparison,
-because the next one has only the time of the acceptance. An upload of every private object would copy a whole bucket after each hold.
+**Fix.** A comparison also does so if the object's tags or ACL have changed since the gap began, which format 4 records. The comparison after a hold keeps the time of those during it.
 
-**Test.** `TestGapUploadsAChangedObjectIfACLsAreDisabled` and `TestKnownBugGapDuringAHoldKeepsAHiddenPublicACL`.
+**Cost.** At such a destination, a change of the tags in the gap also causes an upload. After a first start with a hold, that covers every object whose tags have ever changed.
+
+**Rejected.** An upload of every private object would copy a whole bucket after each gap. A change before format 4 is therefore still missed.
+
+**Test.** `TestGapUploadsAChangedObjectIfACLsAreDisabled`.

@@ -261,6 +261,8 @@ func countUploadsAfterGap(t *testing.T, changeAge time.Duration, isHolding bool)
 }
 
 func TestGapUploadsAChangedObjectIfACLsAreDisabled(t *testing.T) {
-	require.Equal(t, 1, countUploadsAfterGap(t, 0, false))
-	require.Zero(t, countUploadsAfterGap(t, time.Hour, false))
+	for _, isHolding := range []bool{false, true} {
+		require.Equal(t, 1, countUploadsAfterGap(t, 0, isHolding))
+		require.Zero(t, countUploadsAfterGap(t, time.Hour, isHolding))
+	}
 }

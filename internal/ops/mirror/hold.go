@@ -54,7 +54,10 @@ func (m *mirror) beginHold(reason string) error {
 	if err := errors.Join(m.appendHeldKeys(nil), fsync.SyncDirectory(vfs.Default, m.Directory)); err != nil {
 		return err
 	}
-	return m.queue.updateState(func(s *state, _ *update) { s.HoldReason = reason })
+	return m.queue.updateState(func(s *state, u *update) {
+		s.coverACLChanges(u, s.FollowedAt)
+		s.HoldReason = reason
+	})
 }
 
 // holdForLostVersions begins a hold, because the destination may have the last copy of a version that the source
@@ -158,13 +161,13 @@ func (m *mirror) endAcceptedHold() error {
 	}
 	m.Logger.Info("the operator has accepted the source, so the mirror applies the held changes")
 	err := m.queue.updateState(func(s *state, u *update) {
-		s.HoldReason, s.TargetRestoredAt = "", 0
 		// The comparisons during the hold have skipped resetACL.
 		for name := range m.Buckets {
 			if _, isKnown := s.Buckets[name]; isKnown {
 				s.restartScan(u, name, m.queue.clock.readEarliest())
 			}
 		}
+		s.HoldReason, s.TargetRestoredAt = "", 0
 	})
 	return errors.Join(err, os.RemoveAll(filepath.Join(m.Directory, HeldKeysFile)))
 }

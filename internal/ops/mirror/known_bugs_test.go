@@ -72,11 +72,3 @@ func TestKnownBugLateWriteRevivesAnObjectUntilItsRecheck(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, violation)
 }
-
-func TestKnownBugGapDuringAHoldKeepsAHiddenPublicACL(t *testing.T) {
-	var violation error
-	if countUploadsAfterGap(t, 0, true) == 0 {
-		violation = errors.New("no upload has replaced the ACL that the destination hides")
-	}
-	knownbug.ExpectFailure(t, violation)
-}

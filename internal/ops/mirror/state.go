@@ -38,6 +38,8 @@ type state struct {
 	// HasCopiedKeys is false in a queue of release 0.3.0, which lacks the rows of kind rowCopied.
 	HasCopiedKeys bool       `cbor:"15,keyasint,omitempty"`
 	Clock         clockState `cbor:"16,keyasint,omitzero"`
+	// ScanACLChangedAfter precedes every change of an ACL that a running scan, or the one after a hold, must find.
+	ScanACLChangedAfter int64 `cbor:"17,keyasint,omitempty"`
 }
 
 type bucketState struct {
@@ -86,9 +88,18 @@ func (s *state) restartScan(u *update, name string, changedAfter int64) {
 		overwrittenAfter = min(overwrittenAfter, s.ScanOverwrittenAfter)
 	}
 	s.ScanCoversAfter, s.ScanOverwrittenAfter = changedAfter, overwrittenAfter
+	s.coverACLChanges(u, overwrittenAfter)
 	s.editBucket(name, func(bucket *bucketState) {
 		bucket.Scan = scanCursor{Phase: phaseSource, Number: bucket.Scan.Number + 1}
 	})
+}
+
+// coverACLChanges sets ScanACLChangedAfter, but keeps an earlier time that a scan or a hold still needs.
+func (s *state) coverACLChanges(u *update, changedAfter int64) {
+	if s.HoldReason != "" || s.hasUnfinishedScan(u.counters) {
+		changedAfter = min(changedAfter, s.ScanACLChangedAfter)
+	}
+	s.ScanACLChangedAfter = changedAfter
 }
 
 // recordACLSetting restarts the scan of a bucket if ignoresACLs differs from the stored value. A worker stores

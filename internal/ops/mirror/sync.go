@@ -79,6 +79,8 @@ type keySync struct {
 	existsAtSource bool
 	// hasUploadedDuringHold means that the last attempt has found no change to hold, and begun an upload.
 	hasUploadedDuringHold bool
+	// mayContinueScan means that one of the tasks is from laneScan or laneRetries.
+	mayContinueScan bool
 	// retryChangedAfter is task.ChangedAfter of the retry.
 	retryChangedAfter int64
 }
@@ -92,6 +94,7 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 	for _, loaded := range tasks {
 		s.mayHaveLateWrite = s.mayHaveLateWrite || loaded.wasInterrupted || loaded.MayHaveLateWrite
 		s.hasHeldTask = s.hasHeldTask || loaded.lane == laneHeld
+		s.mayContinueScan = s.mayContinueScan || loaded.lane == laneScan || loaded.lane == laneRetries
 		s.continuesDeletion = s.continuesDeletion && loaded.lane == laneDeletions
 		if delayedAt := loaded.getFirstDelayTime(); delayedAt != 0 {
 			s.firstDelayedAt = min(delayedAt, cmp.Or(s.firstDelayedAt, delayedAt))
@@ -396,7 +399,9 @@ func (s *keySync) resetACL(ctx context.Context, object *model.Object) (needsUplo
 		return false, err
 	}
 	// In a gap of the log, only the history shows a change. It does not tell the ACL from the tags.
-	if s.mayBeEqual && object.History != nil && object.History.ChangedAt >= s.overwrittenAfter {
+	stored, _ := s.queue.getState()
+	changedAfter := min(s.overwrittenAfter, stored.ScanACLChangedAfter)
+	if s.mayContinueScan && object.History != nil && object.History.ChangedAt >= changedAfter {
 		s.changesACL = true
 	}
 	s.mayKeepHiddenACL = !s.changesACL
