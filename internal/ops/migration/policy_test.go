@@ -102,7 +102,8 @@ func TestConditionOnGetObjectVersionDoesNotCountAsPublic(t *testing.T) {
 
 func TestConditionalAllowDoesNotRestrictAnUnconditionalOne(t *testing.T) {
 	const policy = `{"Statement": [
-		{"Effect": "Allow", "Principal": {"AWS": ["*"]}, "Action": "s3:GetObject", "Resource": "arn:aws:s3:::photos/p*"},
+		{"Effect": "Allow", "Principal": {"AWS": ["*"]}, "Action": "s3:GetObject",
+			"Resource": "arn:aws:s3:::photos/p*"},
 		{"Effect": "Allow", "Action": "s3:*", "Condition": {"IpAddress": {"aws:SourceIp": "127.0.0.1"}}}]}`
 	target := openMockRemote(t, "",
 		"<Grant><Grantee><URI>global/AllUsers</URI></Grantee><Permission>READ</Permission></Grant>", "")
