@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"photostore/internal/cluster/indexquery"
@@ -43,10 +44,47 @@ func ReadEffectiveTime(
 ) (time.Time, error) {
 	key := formatLinkedKey(ObjectName{Bucket: bucketName, Key: version.Key}, version.Version)
 	receipt, err := findReceipt(ctx, newBucketCache(index), key)
-	if receipt == nil || getWrittenAt(receipt).IsZero() {
-		return time.UnixMilli(version.ModifiedAt), err
+	if err != nil {
+		return time.Time{}, err
 	}
-	return getEffectiveAt(receipt), nil
+	if receipt != nil && !getWrittenAt(receipt).IsZero() {
+		return getEffectiveAt(receipt), nil
+	}
+	bucket, err := indexread.FindBucket(ctx, index, bucketName)
+	if bucket == nil || bucket.Versioning == model.VersioningOff {
+		return time.UnixMilli(version.GetWriteTime()), err
+	}
+	result, _, err := indexread.RunQuery(ctx, index, indexquery.Query{ListObjects: &indexquery.ListObjectsQuery{
+		Range:       indexquery.ListRange{Bucket: bucket.ID, Prefix: version.Key, Limit: maxSuccessorCount},
+		AllVersions: true, IncludesOrigins: true,
+	}})
+	if err != nil {
+		return time.Time{}, err
+	}
+	return time.UnixMilli(computeWriteTime(version, result.Objects)), nil
+}
+
+// maxSuccessorCount bounds the listing for each version of a key with a long history.
+const maxSuccessorCount = 100
+
+// computeWriteTime returns the time that indexread.ApplyWriteTimes gives version. page begins with the newest versions
+// of its key. A version beyond it keeps its date, but precedes all of those.
+func computeWriteTime(version *model.Object, page *indexquery.ObjectPage) int64 {
+	for position, origin := range page.Origins {
+		page.Objects[position].Origin = origin
+	}
+	history := slices.DeleteFunc(page.Objects, func(listed indexquery.ListedObject) bool {
+		return listed.Key != version.Key || listed.Version < version.Version
+	})
+	if len(history) == 0 {
+		return version.ModifiedAt
+	}
+	indexread.ApplyWriteTimes([]indexread.KeyHistory{history})
+	oldest := history[len(history)-1]
+	if oldest.Version == version.Version {
+		return oldest.ModifiedAt
+	}
+	return min(version.ModifiedAt, oldest.ModifiedAt-1)
 }
 
 // MayBeUncommittedAt reports whether an upload with a time of ReadUploadTimes may have awaited its commit at target.
