@@ -36,15 +36,36 @@ func newObjectStore(client *metaclient.Client) *objectStore {
 
 // WriteVersion implements salvage.Writer.
 func (s *objectStore) WriteVersion(ctx context.Context, version salvage.Version) error {
+	if err := fillPartChecksums(version); err != nil {
+		return err
+	}
 	_, err := s.writers.Put(ctx, objects.PutRequest{
 		Requester: metaclient.NoRequester, Key: version.Key, Attributes: version.Attributes,
 		Bucket: &model.Bucket{ID: version.Bucket, Name: version.OriginalBucketName}, IsSalvageCopy: true,
-		Condition: version.Condition,
+		Condition: version.Condition, Original: version.Multipart,
 		Payload: objects.Payload{
 			Reader: version.Content, Size: version.Size, ChecksumAlgorithm: version.ChecksumAlgorithm,
 		},
 	})
 	return err
+}
+
+// fillPartChecksums completes version.Multipart if its client has named the algorithm only at the completion.
+func fillPartChecksums(version salvage.Version) error {
+	if version.Multipart == nil || version.Multipart.Checksum.Algorithm == model.ChecksumNone {
+		return nil
+	}
+	for index, part := range version.Multipart.Parts {
+		if len(part.Checksum) > 0 {
+			continue
+		}
+		hash := objects.NewChecksumHash(version.Multipart.Checksum.Algorithm)
+		if _, err := io.Copy(hash, version.OpenPart(part.Number)); err != nil {
+			return fmt.Errorf("compute the checksum of part %d: %w", part.Number, err)
+		}
+		version.Multipart.Parts[index].Checksum = hash.Sum(nil)
+	}
+	return nil
 }
 
 // ReplaceBlobs implements salvage.Writer.

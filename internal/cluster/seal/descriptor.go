@@ -59,6 +59,10 @@ type Descriptor struct {
 	IsConditionVerified bool `cbor:"14,keyasint,omitempty"`
 	// MatchPromotedAt is model.Object.PromotedAt of the version that satisfied IfMatch then.
 	MatchPromotedAt int64 `cbor:"15,keyasint,omitempty"`
+	// Multipart is set with Summary if the request stores a multipart object again, and has that object's MD5,
+	// PartCount and Checksum. The Parts of the request's blobs, in their order, are the object's parts.
+	Multipart *model.Object       `cbor:"16,keyasint,omitempty"`
+	Parts     []model.PartSummary `cbor:"17,keyasint,omitempty"`
 }
 
 // SealDescriptor returns the bytes to store with the blob, under the given bucket name and key.

@@ -65,6 +65,7 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 	}
 	upload.sealer.requester, upload.sealer.original = request.Requester, request.Original
 	upload.sealer.recordCondition(request.Condition)
+	upload.sealer.recordParts(request.Original)
 	result, err := upload.storeAndCommit(ctx,
 		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
 			object = upload.sealer.buildSummary(hashes)

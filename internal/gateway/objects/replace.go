@@ -40,6 +40,7 @@ func (s *Store) ReplaceBlobs(
 		sealer: sealer{attributes: version.Attributes, common: common},
 	}
 	upload.sealer.common.ResealedVersion = version.Version
+	upload.sealer.recordParts(version)
 	_, err := upload.storeAndCommit(ctx,
 		func(_ PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
 			return indexcmd.Command{ReplaceBlobs: &indexcmd.ReplaceBlobs{

@@ -15,6 +15,9 @@ import (
 	"photostore/internal/gateway/dataclient"
 )
 
+// maxPartsPerDescriptor is enough for every object, because each part but the last exceeds half of a blob.
+const maxPartsPerDescriptor = 4
+
 // Keys provides the key for new blobs. *keyring.Keyring implements it and documents the method.
 type Keys interface {
 	GetSealingKey(ctx context.Context) (*model.DataKey, error)
@@ -27,6 +30,9 @@ type sealer struct {
 	attributes model.Attributes
 	// original is PutRequest.Original.
 	original *model.Object
+	// multipart is seal.Descriptor.Multipart, and unrecordedParts are the parts that no descriptor has yet.
+	multipart       *model.Object
+	unrecordedParts []model.PartSummary
 	// requester is nil unless the last blob ends a version.
 	requester metaclient.Requester
 
@@ -81,6 +87,15 @@ func (s *sealer) recordCondition(condition indexcmd.Condition) {
 	s.common.IfAbsent = condition.IfAbsent
 }
 
+// recordParts makes the descriptors tell salvage the entity tag, checksum and parts of version, whose body is the
+// payload.
+func (s *sealer) recordParts(version *model.Object) {
+	if version != nil && version.PartCount > 0 {
+		s.multipart = &model.Object{MD5: version.MD5, PartCount: version.PartCount, Checksum: version.Checksum}
+		s.unrecordedParts = version.Parts
+	}
+}
+
 // prepareBlob adds the next blob to s.seals. data comes from allocateBlob, and is not read yet.
 // summary is nil for every blob but the last.
 func (s *sealer) prepareBlob(data *buffer.Buffer, summary *model.Object) outgoingBlob {
@@ -91,8 +106,10 @@ func (s *sealer) prepareBlob(data *buffer.Buffer, summary *model.Object) outgoin
 	descriptor, now := s.common, time.Now()
 	descriptor.WrittenAt = s.getTime().UnixMicro()
 	descriptor.Index, descriptor.Summary = len(s.seals), summary
+	partCount := min(len(s.unrecordedParts), maxPartsPerDescriptor)
+	descriptor.Parts, s.unrecordedParts = s.unrecordedParts[:partCount], s.unrecordedParts[partCount:]
 	if summary != nil {
-		s.hasLastBlob = true
+		s.hasLastBlob, descriptor.Multipart = true, s.multipart
 		trimAttributes(summary)
 		if timing := cmp.Or(s.requester, metaclient.NoRequester).GetTiming(); !timing.ArrivedAt.IsZero() {
 			descriptor.RequestAge = now.Sub(timing.ArrivedAt).Milliseconds()
@@ -122,7 +139,12 @@ func trimAttributes(summary *model.Object) {
 }
 
 func (s *sealer) prepareLastBlob(data *buffer.Buffer, hashes PayloadHashes) outgoingBlob {
-	return s.prepareBlob(data, new(s.buildSummary(hashes)))
+	summary := s.buildSummary(hashes)
+	if s.common.IsSalvageCopy {
+		// A later salvage matches the MD5 of the body with the single-part copies that release 0.3.0 has made.
+		summary.MD5, summary.PartCount, summary.Checksum = hashes.MD5, 0, hashes.Checksum
+	}
+	return s.prepareBlob(data, &summary)
 }
 
 // buildSummary returns the payload's manifest without its key, blobs and parts.

@@ -50,6 +50,10 @@ type Version struct {
 	ChecksumAlgorithm  model.ChecksumAlgorithm
 	Size               int64
 	Content            io.Reader
+	// Multipart, unless nil, has the entity tag, checksum and parts that the version keeps. If it has a checksum and
+	// a part has none, the Writer computes that from the result of OpenPart.
+	Multipart *model.Object
+	OpenPart  func(number int) io.Reader
 	// Condition names the key's current version, so that concurrent runs do not both write the upload.
 	Condition indexcmd.Condition
 }
@@ -136,7 +140,7 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 			return version
 		}
 		headers = replaceHeaderPrefix(summary.Attributes.Headers, metadataPrefix, escapedPrefix)
-		addHeader(etagHeader, summary.FormatETag())
+		addHeader(etagHeader, u.getOriginalSummary().FormatETag())
 		if u.last.Upload != 0 {
 			addHeader(uploadHeader, strconv.FormatUint(uint64(u.last.Upload), 10))
 		}

@@ -87,12 +87,11 @@ func (s *salvager) recountCopies(
 	if err != nil {
 		return err
 	}
-	err = s.Writer.WriteVersion(ctx, Version{
+	err = s.writeVersion(ctx, Version{
 		Bucket: destination.ID, OriginalBucketName: name.Bucket, Key: name.Key, Attributes: attributes,
 		ChecksumAlgorithm: marked.Checksum.Algorithm, Size: found.getSize(),
-		Content:   &contentReader{ctx: ctx, salvager: s, pieces: found.pieces},
 		Condition: indexcmd.Condition{IfVersion: salvagedVersions[0].Version},
-	})
+	}, found)
 	if err == nil {
 		_, err = s.index.Commit(ctx, buildVersionDeletion(destination, marked))
 	}

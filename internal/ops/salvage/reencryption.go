@@ -179,15 +179,16 @@ func (u *upload) listResealedVersions(indexed []*model.Object, point indexquery.
 func (u *upload) findRestoredCopy(salvagedVersions []*model.Object, point indexquery.RestorePoint) *model.Object {
 	for _, version := range salvagedVersions {
 		if u.last != nil && u.last.IsSalvageCopy && u.isSalvagedAs(version) &&
-			uint64(version.Version) <= point.LastID && version.FormatETag() == u.last.Summary.FormatETag() {
+			uint64(version.Version) <= point.LastID && (version.FormatETag() == u.last.Summary.FormatETag() ||
+			version.FormatETag() == u.getOriginalSummary().FormatETag()) {
 			return version
 		}
 	}
 	return nil
 }
 
-// hasETag takes a salvaged copy or a re-encryption. That of a multipart object has another ETag than the client's
-// upload.
+// hasETag takes a salvaged copy or a re-encryption. For a multipart object, its summary has another ETag than the
+// client's upload.
 func (u *upload) hasETag(etag string) bool {
 	return etag == findHeader(u.last.Summary, etagHeader) || etag == u.last.Summary.FormatETag()
 }

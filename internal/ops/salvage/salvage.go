@@ -427,7 +427,16 @@ func (s *salvager) writeUpload(
 	if !version.Condition.IfAbsent {
 		version.Condition.IfVersion = salvagedVersions[0].Version
 	}
+	return s.writeVersion(ctx, version, found)
+}
+
+// writeVersion stores version with the content and the parts of found.
+func (s *salvager) writeVersion(ctx context.Context, version Version, found *upload) error {
 	version.Content = &contentReader{ctx: ctx, salvager: s, pieces: found.pieces}
+	version.Multipart = found.buildMultipartManifest()
+	version.OpenPart = func(number int) io.Reader {
+		return &contentReader{ctx: ctx, salvager: s, pieces: found.selectPartPieces(number)}
+	}
 	return s.Writer.WriteVersion(ctx, version)
 }
 
