@@ -1,4 +1,4 @@
-# A restore reports the discarded attempt of an acknowledged PUT as `failed`
+# A restore reported the discarded attempt of an acknowledged PUT as `failed`
 
 **Found by** the independent test of recent fixes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `serveOptimisticPut` stores the body while it confirms the cached settings. If they have changed, it discards that attempt and stores the body again. The first attempt is recorded on the disks as a failed request, and salvage treats it as a separate upload.
 
-**Fix.** None, and none was tried. A failure code for a repeated attempt would let salvage omit it.
+**Fix.** The record of the discarded attempt has the code `ConfigChanged`, also if the write of its blob failed, and salvage omits such an attempt. It never reached a commit.
 
-**Test.** `TestKnownBugRestoreReportsAnAcknowledgedPutAsFailed` needs one such report among 40 PUTs. Eight runs had 36 to 39.
+**Test.** `TestRestoreReportsNoAcknowledgedPutAsFailed` in `test/salvage`. Without the fix, eight runs reported 36 to 39 of its 40 PUTs.

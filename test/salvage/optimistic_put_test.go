@@ -10,12 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 // gateway-1 discards the first attempt of a PUT unless a background request has shown it the change already.
 // One discarded attempt among all PUTs is sufficient.
-func TestKnownBugRestoreReportsAnAcknowledgedPutAsFailed(t *testing.T) {
+func TestRestoreReportsNoAcknowledgedPutAsFailed(t *testing.T) {
 	c := startClusterWithMembers(t, 3, 3)
 	c.Run("collection", "off")
 	c.AddNodes(harness.RoleGateway, 1)
@@ -37,5 +36,5 @@ func TestKnownBugRestoreReportsAnAcknowledgedPutAsFailed(t *testing.T) {
 	if failedCount := strings.Count(c.Run("copy-back", "--dry-run"), "failed\t"); failedCount > 0 {
 		violation = fmt.Errorf("%d of %d acknowledged PUTs are reported as failed", failedCount, len(objects))
 	}
-	knownbug.ExpectFailure(t, violation)
+	require.NoError(t, violation)
 }

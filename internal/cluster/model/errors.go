@@ -19,6 +19,8 @@ const (
 	CodeOverloaded Code = "Overloaded"
 	// CodeOutcomeUnknown means that the request may have taken effect, or still may.
 	CodeOutcomeUnknown Code = "OutcomeUnknown"
+	// CodeConfigChanged means that a gateway has discarded an attempt before its commit, and serves the request again.
+	CodeConfigChanged Code = "ConfigChanged"
 	// CodeNotLeader means that the request had no effect and belongs to the Raft leader.
 	CodeNotLeader Code = "NotLeader"
 	// CodeWrongCluster means that the peer has another cluster ID, lineage or disk ID.

@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"io"
@@ -24,8 +25,8 @@ type Payload struct {
 	KnownMD5 *[md5.Size]byte
 	// Verify, unless nil, is called after io.EOF and before the last blob is written. Its error is returned unchanged.
 	Verify func(PayloadHashes) error
-	// Authorize, unless nil, is called before each attempt to commit, once the last blob is stored.
-	// Its error is returned unchanged.
+	// Authorize, unless nil, is called before each attempt to commit, once the last blob is stored, and after
+	// a failure. It always has the same result. Its error is returned unchanged.
 	Authorize func() error
 }
 
@@ -80,6 +81,9 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 			}}
 		})
 	if err != nil {
+		if request.Payload.Authorize != nil {
+			err = cmp.Or(request.Payload.Authorize(), err) // A write can fail before the first call.
+		}
 		err = upload.recordFailure(ctx, err)
 		if upload.uploadID != 0 {
 			err = upload.abandonInternalUpload(ctx, err)

@@ -10,6 +10,7 @@ import (
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 	maxBodyCopyMemory = 32 << 20
 )
 
-var errConfigChanged = errors.New("the access key or the bucket has changed")
+var errConfigChanged = model.Errorf(model.CodeConfigChanged, "the access key or the bucket has changed")
 
 // resolveOptimistically returns nil unless r is a small PutObject whose records are cached. Such a
 // request is signed in its headers, so serving it changes nothing in r.Request but the body.

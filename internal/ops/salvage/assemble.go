@@ -130,6 +130,8 @@ func listLostUploads(pieces []*piece, lineage model.Lineage) []*upload {
 		slices.SortFunc(written, func(a, b *piece) int { return a.descriptor.Index - b.descriptor.Index })
 		last := written.getDescriptor()
 		switch {
+		case failures[last.Transfer] == model.CodeConfigChanged:
+			// The next attempt has decided the request, and is a separate transfer.
 		case last.Upload != 0:
 			multipartUploads[last.Upload] = append(multipartUploads[last.Upload], written)
 		case written.isWhole():
