@@ -13,11 +13,12 @@ A heartbeat reported the need for salvage only once the disk had saved the new l
 ## Fix
 
 The heartbeat compares the saved lineage with the newest one that the process has seen, which it learns from the reply to its request to register.
+That reply can be lost, so the heartbeat also names the lineage. If the leader has a later one and the disk has blobs, the leader records the need itself.
 
-**Limits:** the command cannot see a process that has not registered. If every reply before the registration is lost, one heartbeat still denies the need.
+**Limits:** the command cannot see a process that has not registered.
 
 ## Test
 
 `TestLateDiskNeedsSalvageFromItsFirstReport` in `test/salvage`.
 
-The lost replies: `TestKnownBugLateDiskWithoutARegistrationReplyReportsNoSalvage` in `internal/meta/controller`.
+The lost replies: `TestLateDiskWithoutARegistrationReplyNeedsSalvage` in `internal/meta/controller`.

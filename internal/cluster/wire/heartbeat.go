@@ -36,6 +36,8 @@ type HeartbeatRequest struct {
 	// IsAddressUnverified means that MethodCheckAddress has not succeeded yet, or keeps failing. The heartbeat
 	// then neither registers the node nor keeps it up. A leader of release 0.3.0 ignores the field.
 	IsAddressUnverified bool `cbor:"76,keyasint,omitempty"`
+	// ReportLineage is the lineage for which Report.NeedsSalvage holds. Releases up to 0.3.0 do not send it.
+	ReportLineage *model.Lineage `cbor:"78,keyasint,omitempty"`
 }
 
 // NodeReport is a data node's usage, health and background work.

@@ -70,12 +70,13 @@ func NewMembership(config MembershipConfig) *Membership {
 // BuildRequest returns the next heartbeat.
 func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 	usage, progress := m.config.Store.GetUsage(), m.config.Reconciler.GetProgress()
+	state := m.config.States.GetState()
 	report := wire.NodeReport{
 		BlobCount: usage.Blobs, BlobBytes: usage.Bytes,
 		CapacityBytes: usage.CapacityBytes, FreeBytes: usage.AvailableBytes,
 		CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount, Blockers: progress.Blockers,
 		BlockedCount: progress.BlockedCount, IsFull: usage.Full,
-		NeedsSalvage: m.config.Reconciler.WillNeedSalvage(m.config.States.GetState().Lineage),
+		NeedsSalvage: m.config.Reconciler.WillNeedSalvage(state.Lineage),
 		NeedsErasure: !progress.IsErasureSettled && usage.Failure == nil,
 	}
 	if progress.Epoch != m.assignmentEpoch {
@@ -87,8 +88,8 @@ func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 	}
 	return &wire.HeartbeatRequest{
 		Cluster: m.config.Store.GetIdentity().ClusterID, Registration: m.registration, Report: report,
-		Lineage: m.lineage, AssignmentEpoch: m.assignmentEpoch, Witness: m.config.States.GetState().Witness,
-		KnownEpoch: new(m.knownEpoch),
+		Lineage: m.lineage, AssignmentEpoch: m.assignmentEpoch, Witness: state.Witness,
+		KnownEpoch: new(m.knownEpoch), ReportLineage: &state.Lineage,
 	}
 }
 

@@ -70,6 +70,10 @@ func (c *Controller) HandleHeartbeat(view View, request *wire.HeartbeatRequest) 
 			"the disk of data node %q belongs to cluster %016x, and this is cluster %016x",
 			request.Registration.Name, request.Cluster, view.State.Cluster)
 	}
+	// A node that has received no reply since a restore cannot know that its blobs need a salvage.
+	if request.ReportLineage != nil && *request.ReportLineage < view.State.Lineage && request.Report.BlobCount > 0 {
+		request.Report.NeedsSalvage = true
+	}
 	return c.detector.recordHeartbeat(view, request)
 }
 

@@ -15,7 +15,6 @@ import (
 	"photostore/internal/data/datanode"
 	"photostore/internal/data/reconcile"
 	"photostore/internal/ops/salvage"
-	"photostore/test/knownbug"
 )
 
 type stateTracker struct{ state indexquery.State }
@@ -42,7 +41,7 @@ func openDiskWithBlob(t *testing.T, state indexquery.State, nodeNumber int) *dat
 	})
 }
 
-func TestKnownBugLateDiskWithoutARegistrationReplyReportsNoSalvage(t *testing.T) {
+func TestLateDiskWithoutARegistrationReplyNeedsSalvage(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 3))
 	membership := openDiskWithBlob(t, f.view.State, 4)
@@ -63,5 +62,5 @@ func TestKnownBugLateDiskWithoutARegistrationReplyReportsNoSalvage(t *testing.T)
 	}
 	sendHeartbeat()
 	require.True(t, salvage.IsNeeded(f.getStatus()))
-	knownbug.ExpectFailure(t, violation)
+	require.NoError(t, violation)
 }
