@@ -1,13 +1,17 @@
-# A third restore duplicates a re-encrypted upload
+# A third restore duplicated a re-encrypted upload
 
 **Found by** the independent test of recent fixes.
 
 **How it showed.** A backup from between `salvage` and the copy back was restored twice, each time after re-encryptions. One PUT then had two versions. The current content was right.
 
-**Cause,** from the code and a unit test. Each copy back gives the salvaged copy another version ID. Its re-encryptions therefore have one `ReplacedSalt` and different `ResealedVersion`s, as those of two versions that share blobs do. `removeReencryptedDuplicates` and the receipts of `isSalvagedUnderAnotherSeal` let a salt stand for one version, and ignore that the two never existed in one index.
+**Causes.** Each copy back gives the salvaged copy another version ID. Its re-encryptions therefore have one `ReplacedSalt` and different `ResealedVersion`s, as those of two versions that share blobs do.
+A salt also joins only neighbours in the sequence of an upload, its copies and their re-encryptions. Once collection had removed one from the middle, nothing joined the others, so the result depended on timing.
 
-**Fix.** None, and none was tried. A salt could be matched once for each branch of the restore history.
+**Insufficient attempt.** `mergeForkedVersions` joins re-encryptions with one salt and one time from different lineages. The unit test passed, but three random histories on real processes still had 110 to 120 keys with duplicates.
 
-**Test.** `TestKnownBugThirdRestoreDuplicatesAReencryptedUpload` covers the assembly of the uploads.
+**Fix.** Each re-encryption and salvaged copy also records the ID of the client's upload. Salvage skips one whose upload is in the salvage bucket, or has been copied back since the last restore.
+A version that an undo may have created records no ID, so it still returns separately. The three histories then had no duplicates.
 
-**Dropped test.** A cluster test with a grace period of 15 minutes showed the duplicate in 3 of 6 runs. So it needs no collected blobs, which was the first guess. With a re-encryption before only one of the two restores it did not show, in one run each. Why runs differ is not established: `hasPendingCopy` may hide the duplicate if that is handled before the receipt of its salt is written.
+**Cost.** One receipt for each copied upload, and one lookup for each re-encrypted version.
+
+**Tests.** `TestThirdRestoreReturnsAReencryptedUploadOnce` in `internal/ops/salvage`, and `TestThirdRestoreReturnsAnUploadOnceIfOnlyItsOriginJoinsItsCopies` in `test/salvage`.

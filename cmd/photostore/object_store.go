@@ -76,9 +76,13 @@ func (s *objectStore) ReplaceBlobs(
 	if err != nil {
 		return err
 	}
+	originID, err := salvage.ReadOriginID(ctx, s.index, bucket, version, origin)
+	if err != nil {
+		return err
+	}
 	return s.writers.ReplaceBlobs(ctx, bucket, version, content, seal.Descriptor{
 		IsSalvageCopy: salvage.HoldsCopies(bucket), FirstWrittenAt: firstWrittenAt.UnixMicro(),
-		ReplacedSalt: origin.Salt, ReplacedSalvageID: origin.SalvageID,
+		ReplacedSalt: origin.Salt, ReplacedSalvageID: origin.SalvageID, OriginID: originID,
 	})
 }
 

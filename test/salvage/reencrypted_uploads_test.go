@@ -161,3 +161,31 @@ func TestSecondRestoreReturnsAnUploadOnceIfItsCopyWasReencrypted(t *testing.T) {
 	versioned.RequireObjects(objects)
 	require.Len(t, listVersionKeys(t, versioned), len(objects))
 }
+
+// The last salvage finds a re-encryption of the copied-back version, and the repair of the backup's salvaged copy.
+// They name different salts, and the blobs between them are collected.
+func TestThirdRestoreReturnsAnUploadOnceIfOnlyItsOriginJoinsItsCopies(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	versioned := c.CreateVersionedBucket("versioned")
+	firstBackup := c.takeBackup()
+	objects := versioned.PutRandomObjects("photo", 1, 100)
+	c.restoreBackup(firstBackup)
+	c.runSalvage(0)
+	c.rotateDataKey()
+	c.runReencryption()
+	secondBackup := c.takeBackup()
+	c.Run("finish-restore")
+	c.Run("copy-back", "--absent-keys")
+	c.rotateDataKey()
+	c.runReencryption()
+	c.WaitForCollection("data-1")
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(1) })
+	c.wipeMembers()
+	c.Run("restore", secondBackup)
+	c.Run("background", "gc-grace", "15m")
+	c.Run("finish-restore")
+
+	c.runDrill(firstBackup)
+	versioned.RequireObjects(objects)
+	require.Len(t, listVersionKeys(t, versioned), len(objects))
+}

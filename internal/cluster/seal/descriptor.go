@@ -63,6 +63,8 @@ type Descriptor struct {
 	// PartCount and Checksum. The Parts of the request's blobs, in their order, are the object's parts.
 	Multipart *model.Object       `cbor:"16,keyasint,omitempty"`
 	Parts     []model.PartSummary `cbor:"17,keyasint,omitempty"`
+	// OriginID, unless empty, is the salvage ID of the client's upload that has become ResealedVersion.
+	OriginID string `cbor:"18,keyasint,omitempty"`
 }
 
 // SealDescriptor returns the bytes to store with the blob, under the given bucket name and key.

@@ -387,7 +387,8 @@ func (c *copier) removeCopiedUploads(
 		if steps[index].outcome.IsCopied() {
 			salvagedKey := formatReceiptKey(salvagedPrefix, name.Bucket, name.Key, findHeader(upload, idHeader))
 			receipts = append(receipts,
-				model.Object{Key: formatCopiedKey(name, upload)}, model.Object{Key: salvagedKey})
+				model.Object{Key: formatCopiedKey(name, upload)}, model.Object{Key: salvagedKey},
+				model.Object{Key: formatOriginKey(name, getOriginID(upload), c.chain[len(c.chain)-1])})
 			deletions = append(deletions, buildVersionDeletion(source, upload))
 		}
 	}

@@ -141,6 +141,9 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 		}
 		headers = replaceHeaderPrefix(summary.Attributes.Headers, metadataPrefix, escapedPrefix)
 		addHeader(etagHeader, u.getOriginalSummary().FormatETag())
+		if u.last.OriginID != "" {
+			addHeader(originHeader, u.last.OriginID)
+		}
 		if u.last.Upload != 0 {
 			addHeader(uploadHeader, strconv.FormatUint(uint64(u.last.Upload), 10))
 		}

@@ -33,10 +33,14 @@ func (c *copier) isCopyOfPublicUpload(ctx context.Context, name ObjectName, vers
 type UploadOrigin struct {
 	Salt      []byte
 	SalvageID string
+	// UploadID is the salvage ID of the client's request that stored the content, or empty. See ReadOriginID.
+	UploadID string
 }
 
 func getReplacedOrigin(descriptor *seal.Descriptor) UploadOrigin {
-	return UploadOrigin{Salt: descriptor.ReplacedSalt, SalvageID: descriptor.ReplacedSalvageID}
+	return UploadOrigin{
+		Salt: descriptor.ReplacedSalt, SalvageID: descriptor.ReplacedSalvageID, UploadID: descriptor.OriginID,
+	}
 }
 
 // ReadUploadOrigin returns the origin for a re-encryption of version. Every re-encryption names the
@@ -53,6 +57,8 @@ func ReadUploadOrigin(ctx context.Context, index *metaclient.Client, version *mo
 	origin := UploadOrigin{Salt: first.Salt[:]}
 	if descriptor != nil && descriptor.IsSalvageCopy && descriptor.Summary != nil {
 		origin.SalvageID = findHeader(descriptor.Summary, idHeader)
+	} else if descriptor != nil {
+		origin.UploadID = fmt.Sprintf("%016x", descriptor.Transfer)
 	}
 	return origin, err
 }

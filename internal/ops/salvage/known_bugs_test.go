@@ -2,7 +2,6 @@ package salvage
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,26 +48,4 @@ func TestKnownBugRefusedUploadOfAnOldReleaseBecomesCurrent(t *testing.T) {
 func TestKnownBugRestoreSwapsConcurrentUploads(t *testing.T) {
 	knownbug.ExpectFailure(t,
 		checkFirstUploadIsCurrent([2]seal.Descriptor{{RecordsFailure: true}, {RecordsFailure: true}}))
-}
-
-// A backup with the salvaged copy was restored twice. Each copy back gave it another version ID, under which it was
-// re-encrypted. The two versions never existed in one index.
-func TestKnownBugThirdRestoreDuplicatesAReencryptedUpload(t *testing.T) {
-	var d disk
-	d.addRecord(10, &seal.Descriptor{Transfer: 1, Lineage: 1, Summary: &model.Object{}})
-	copySeal := seal.GenerateCipher(&testKey, 10).GetSeal()
-	addReencryption := func(lineage model.Lineage, version model.VersionID) (uploadCount int) {
-		d.addRecord(10, &seal.Descriptor{
-			Transfer: uint64(lineage), Lineage: lineage, Summary: &model.Object{},
-			ResealedVersion: version, ReplacedSalt: copySeal.Salt[:], ReplacedSalvageID: "0000000000000001",
-		})
-		objects, _ := d.assemble(t)
-		return len(objects)
-	}
-	require.Equal(t, 1, addReencryption(2, 200))
-	var violation error
-	if uploadCount := addReencryption(3, 300); uploadCount != 1 {
-		violation = fmt.Errorf("salvage finds %d uploads for one PUT", uploadCount)
-	}
-	knownbug.ExpectFailure(t, violation)
 }

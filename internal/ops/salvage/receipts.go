@@ -24,7 +24,9 @@ const (
 	salvagedPrefix = "salvaged/"
 	// copiedPrefix marks an upload that CopyBack has linked. Concurrent runs can salvage it a second time.
 	copiedPrefix = "copied/"
-	// linkedPrefix marks a version that CopyBack has created, and has the times, ACL and If-Match of its upload.
+	// originPrefix marks the getOriginID of such an upload.
+	originPrefix = "origin/"
+	// linkedPrefix marks a version that CopyBack has created, and has the IDs, times, ACL and If-Match of its upload.
 	linkedPrefix = "linked/"
 	// publishedPrefix marks a version that got its public ACL back. A client may have made it private since.
 	publishedPrefix = "published/"
@@ -110,7 +112,8 @@ func formatLinkedKey(name ObjectName, version model.VersionID) string {
 // buildLinkedReceipt returns the receipt for the version that upload has become.
 func buildLinkedReceipt(name ObjectName, version model.VersionID, upload *model.Object) model.Object {
 	headers := slices.DeleteFunc(slices.Clone(upload.Attributes.Headers), func(header model.Pair) bool {
-		return !slices.Contains([]string{writtenAtHeader, overdueHeader, aclHeader, ifMatchHeader}, header.Name)
+		return !slices.Contains(
+			[]string{idHeader, originHeader, writtenAtHeader, overdueHeader, aclHeader, ifMatchHeader}, header.Name)
 	})
 	return model.Object{Key: formatLinkedKey(name, version), Attributes: model.Attributes{Headers: headers}}
 }

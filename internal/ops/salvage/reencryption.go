@@ -30,6 +30,7 @@ func removeReencryptedDuplicates(uploads []*upload, uploadsByID map[string][]*up
 			reencryptions[found.last.ResealedVersion] = append(reencryptions[found.last.ResealedVersion], found)
 		}
 	}
+	mergeForkedVersions(reencryptions)
 	// Versions can share the blobs of one upload, which stands for the oldest of them. Each salvaged copy has
 	// become a further version, so it is matched separately.
 	isDuplicate := map[*upload]bool{}

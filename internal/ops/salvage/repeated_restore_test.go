@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -112,4 +113,26 @@ func TestReencryptionOfACollectedCopyMatchesItsUpload(t *testing.T) {
 		objects, _ := d.assemble(t)
 		require.Equal(t, expected, objects)
 	}
+}
+
+// A backup with the salvaged copy was restored twice. Each copy back gave it another version ID, under which it was
+// re-encrypted. The two versions never existed in one index.
+func TestThirdRestoreReturnsAReencryptedUploadOnce(t *testing.T) {
+	var d disk
+	d.addRecord(10, &seal.Descriptor{Transfer: 1, Lineage: 1, Summary: &model.Object{}})
+	copySeal := seal.GenerateCipher(&testKey, 10).GetSeal()
+	addReencryption := func(lineage model.Lineage, version model.VersionID) (uploadCount int) {
+		d.addRecord(10, &seal.Descriptor{
+			Transfer: uint64(lineage), Lineage: lineage, Summary: &model.Object{},
+			ResealedVersion: version, ReplacedSalt: copySeal.Salt[:], ReplacedSalvageID: "0000000000000001",
+		})
+		objects, _ := d.assemble(t)
+		return len(objects)
+	}
+	require.Equal(t, 1, addReencryption(2, 200))
+	var violation error
+	if uploadCount := addReencryption(3, 300); uploadCount != 1 {
+		violation = fmt.Errorf("salvage finds %d uploads for one PUT", uploadCount)
+	}
+	require.NoError(t, violation)
 }

@@ -52,6 +52,9 @@ func (s *salvager) isSalvagedUnderAnotherSeal(
 	if found.last == nil || found.isDropped() {
 		return false, nil
 	}
+	if isSalvaged, err := s.isSalvagedFromSameOrigin(ctx, found, name, salvagedVersions); isSalvaged || err != nil {
+		return isSalvaged, err
+	}
 	keys := found.listSaltKeys(replacedSaltPrefix, name)
 	if found.last.ResealedVersion != 0 {
 		keys = nil // The versions that share its blobs are separate.
@@ -78,9 +81,12 @@ func (s *salvager) isSalvagedUnderAnotherSeal(
 func (s *salvager) hasPendingCopy(salvagedVersions []*model.Object, id string) bool {
 	chain := s.history.GetChain(s.interruptedRestoreCount)
 	return id != "" && slices.ContainsFunc(salvagedVersions, func(version *model.Object) bool {
-		hasHeader := func(name string) bool { return findHeader(version, name) != "" }
 		return findHeader(version, idHeader) == id && uint64(version.Version) > chain[0].LastID &&
-			uint64(version.Version) <= s.history.GetLastPoint().LastID &&
-			!slices.ContainsFunc([]string{failureHeader, incompleteHeader, supersededHeader, droppedHeader}, hasHeader)
+			uint64(version.Version) <= s.history.GetLastPoint().LastID && !hasObstacleHeader(version)
 	})
+}
+
+func hasObstacleHeader(salvaged *model.Object) bool {
+	return slices.ContainsFunc([]string{failureHeader, incompleteHeader, supersededHeader, droppedHeader},
+		func(name string) bool { return findHeader(salvaged, name) != "" })
 }
