@@ -379,7 +379,7 @@ func (s *keySync) syncObject(
 		// The bodies are equal, so even during a hold the upload only postpones the expiry.
 	case found == difference{}:
 		return outcomeEqual, nil
-	case found.isMissing && max(object.ModifiedAt, object.PromotedAt) < targetRestoredAt:
+	case found.isMissing && max(object.GetWriteTime(), object.PromotedAt) < targetRestoredAt:
 		// A client of the destination may have deleted the copy after a fail-over.
 		return s.holdChange("add")
 	case isHolding && !found.isMissing:
