@@ -20,7 +20,7 @@ uploads by their starts, and a proxy's clock could backdate an acknowledged writ
 | That time, only to refuse | The gateway cannot tell a stalled link from a slow client, so slow clients would still get 503 |
 | `proxy_request_buffering on` | Every upload, of up to 5 GiB, would lie unencrypted on the proxy's disk |
 | A `proxy_send_timeout` of 250 ms | Ordinary backpressure would fail uploads |
-| Count every wait for a streamed body as delay | A slow client would get 503 after any concurrent write of its key. Only a gateway without listeners does this |
+| Count every wait for a streamed body as delay | A slow client would get 503 after any concurrent write of its key |
 
 **Fix.** nginx's source shows one way to make it look at that close again: it checks its client when it starts an upstream request.
 The configuration marks each write with a header. At the end of the body the gateway answers with `X-Accel-Redirect` and a random token, and nginx
@@ -38,8 +38,7 @@ with headers of 600 to 30,000 bytes.
 **Cost.** One TCP handshake between nginx and a gateway for each write, and a second one if the write has a body. An abandoned upload keeps its last blob
 in the gateway's memory or spool for 10 s. An upload that its gateway does not read for 15 s gets 504. Each server of an upstream must be a single gateway.
 
-**What remains.** An upload that ends after a stopping gateway has closed its listeners [gets no confirmation](bug-draining-gateway-skips-confirmation.md).
-A close that has not yet reached nginx's host is unknown to any proxy.
+**What remains.** A close that has not yet reached nginx's host is unknown to any proxy.
 
 **Tests.** `TestNginxDropsAnUploadAbandonedDuringItsPause`, `TestNginxDropsAnUploadAbandonedDuringALinkStall` and
 `TestNginxDropsASmallHTTPSUploadAbandonedDuringItsPause` fail without the confirmation. The first two keep the faults

@@ -26,10 +26,6 @@ const (
 	confirmationPath    = "/-/confirm"
 	// confirmationTimeout is also how long an abandoned upload keeps its memory.
 	confirmationTimeout = 10 * time.Second
-	// stopConfirmations makes maxStopAttempts, stopRetryDelay apart. Each holds uploads for up to stopAttemptTimeout.
-	maxStopAttempts    = 5
-	stopAttemptTimeout = 200 * time.Millisecond
-	stopRetryDelay     = time.Second
 
 	redirectPrefix = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Length: 0\r\n" +
 		"X-Accel-Redirect: @confirm_upload\r\n" + tokenHeader + ": "
@@ -63,54 +59,27 @@ func (b confirmedBody) Read(data []byte) (int, error) {
 	return count, err
 }
 
-func (s *server) requireConfirmation(writer http.ResponseWriter, request *http.Request, socket *clientSocket) {
+// requireConfirmation reports whether the body of request needs a confirmation.
+func (s *server) requireConfirmation(writer http.ResponseWriter, request *http.Request, socket *clientSocket) bool {
 	if request.Header[confirmUploadHeader] == nil {
-		return
+		return false
 	}
 	if request.Close {
 		socket.corkOutput()
 	}
-	if request.Body != http.NoBody {
-		await := sync.OnceValue(func() error { return s.awaitConfirmation(writer, socket) })
-		request.Body = confirmedBody{request.Body, await}
+	if request.Body == http.NoBody {
+		return false
 	}
-}
-
-// beginConfirmation counts a pending upload, unless the listeners may be closed before its confirmation.
-func (s *server) beginConfirmation() bool {
-	s.confirmationMutex.Lock()
-	defer s.confirmationMutex.Unlock()
-	if !s.areConfirmationsStopped {
-		s.sockets.pendingUploadCount.Add(1)
-	}
-	return !s.areConfirmationsStopped
-}
-
-// stopConfirmations precedes the closing of the listeners. A missing confirmation postpones it: nginx may be
-// paused, and the uploads that it sends when it resumes are those that most need a confirmation.
-func (s *server) stopConfirmations() {
-	for attempt := 1; !s.tryStopConfirmations(attempt == maxStopAttempts); attempt++ {
-		time.Sleep(stopRetryDelay)
-	}
-}
-
-func (s *server) tryStopConfirmations(isLastAttempt bool) bool {
-	s.confirmationMutex.Lock()
-	defer s.confirmationMutex.Unlock()
-	deadline := time.Now().Add(stopAttemptTimeout)
-	for s.sockets.pendingUploadCount.Load() > 0 && time.Now().Before(deadline) {
-		time.Sleep(time.Millisecond)
-	}
-	s.areConfirmationsStopped = isLastAttempt || s.sockets.pendingUploadCount.Load() == 0
-	return s.areConfirmationsStopped
+	await := sync.OnceValue(func() error { return s.awaitConfirmation(writer, socket) })
+	request.Body = confirmedBody{request.Body, await}
+	return true
 }
 
 func (s *server) awaitConfirmation(writer http.ResponseWriter, socket *clientSocket) error {
 	socket.admission.Slot.BeginWait()
 	defer socket.admission.Slot.EndWait()
 	if !s.beginConfirmation() {
-		socket.requester.isUnconfirmed.Store(true)
-		return nil
+		return errConfirmationsStopped
 	}
 	defer s.sockets.pendingUploadCount.Add(-1)
 	socket.readWait.beginWait(s.clock.getUptime())

@@ -6,23 +6,23 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"photostore/test/knownbug"
 )
 
 const unconfirmedUploadHeader = "PUT / HTTP/1.1\r\nHost: gateway\r\nContent-Length: 2\r\nConnection: close\r\n" +
 	confirmUploadHeader + ": 1\r\n\r\n"
 
-// sendUnconfirmedUpload closes its connection as nginx does, and returns the text of the confirmation.
 func (s *testServer) sendUnconfirmedUpload(t *testing.T) string {
-	client := s.sendText(t, unconfirmedUploadHeader+"ab")
+	return readConfirmation(t, s.sendText(t, unconfirmedUploadHeader+"ab"))
+}
+
+// readConfirmation reads a redirect, closes client as nginx does, and returns the text of the confirmation.
+func readConfirmation(t *testing.T, client net.Conn) string {
 	defer client.Close()
 	response, err := http.ReadResponse(bufio.NewReader(client), nil)
 	require.NoError(t, err)
@@ -68,21 +68,6 @@ func TestBodyDoesNotEndWithoutItsConfirmation(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, status)
 }
 
-func TestDrainingGatewayCountsAnUnconfirmedBodyAsDelay(t *testing.T) {
-	gateway, delayStarts := startTimingServer(t, Config{})
-	gateway.stopConfirmations()
-	client := gateway.sendText(t, strings.Replace(unconfirmedUploadHeader, "\r\n", "\r\nExpect: 100-continue\r\n", 1))
-	status, _ := readResponse(t, client)
-	require.Equal(t, http.StatusContinue, status)
-	stalledAt := time.Now()
-	time.Sleep(100 * time.Millisecond)
-	_, err := io.WriteString(client, "ab")
-	require.NoError(t, err)
-	require.Less(t, (<-delayStarts).Sub(stalledAt), maxKernelTick)
-	status, _ = readResponse(t, client)
-	require.Equal(t, http.StatusOK, status)
-}
-
 func TestConfirmationPassesAFullSocketTable(t *testing.T) {
 	gateway := startServer(t, Config{}, serveTransfer)
 	confirmation := gateway.sendUnconfirmedUpload(t)
@@ -120,33 +105,59 @@ func TestPendingConfirmationKeepsTheListenersOpen(t *testing.T) {
 	gateway := startServer(t, Config{}, serveTransfer)
 	first := gateway.sendUnconfirmedUpload(t)
 	go gateway.drain()
-	time.Sleep(2 * stopAttemptTimeout)
+	time.Sleep(2 * pauseAttemptTimeout)
 	for _, confirmation := range []string{gateway.sendUnconfirmedUpload(t), first} {
 		status, _ := readResponse(t, gateway.sendText(t, confirmation))
 		require.Equal(t, http.StatusOK, status)
 	}
 }
 
-// If nginx held the header of such an upload after its client had left, the upload can undo a later write.
-func TestKnownBugUploadThatOutlastsTheListenersIsConfirmed(t *testing.T) {
+// drainDuringUpload returns when the listeners have closed. client has sent only the header of an upload.
+func drainDuringUpload(t *testing.T, options ...func(*server)) (_ *testServer, client net.Conn, _ <-chan error) {
 	entered, readErrors := make(chan struct{}), make(chan error, 1)
 	gateway := startServer(t, Config{}, func(_ http.ResponseWriter, request *http.Request) {
 		close(entered)
 		_, err := io.Copy(io.Discard, request.Body)
 		readErrors <- err
-	})
-	client := gateway.sendText(t, unconfirmedUploadHeader)
+	}, options...)
+	client = gateway.sendText(t, unconfirmedUploadHeader)
 	<-entered
 	go gateway.drain()
 	require.Eventually(t, func() bool {
 		probe, err := net.Dial("tcp", gateway.address)
 		return err != nil || probe.Close() != nil
 	}, waitTimeout, pollInterval)
+	return gateway, client, readErrors
+}
+
+// nginx may have held the header of such an upload after its client had left.
+func TestUploadThatOutlastsTheListenersIsConfirmed(t *testing.T) {
+	_, client, readErrors := drainDuringUpload(t, func(s *server) { s.confirmationTimeout = time.Millisecond })
 	_, err := io.WriteString(client, "ab")
 	require.NoError(t, err)
-	var violation error
-	if <-readErrors == nil {
-		violation = errors.New("the body ended without a confirmation")
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.ErrorIs(t, <-readErrors, errUnconfirmed)
+}
+
+func TestDrainingGatewayReopensItsListenersForAConfirmation(t *testing.T) {
+	gateway, client, readErrors := drainDuringUpload(t)
+	time.Sleep(idleDrainDelay + 2*scanInterval)
+	_, err := io.WriteString(client, "ab")
+	require.NoError(t, err)
+	status, _ := readResponse(t, gateway.sendText(t, readConfirmation(t, client)))
+	require.Equal(t, http.StatusOK, status)
+	require.NoError(t, <-readErrors)
+}
+
+func TestDrainingGatewayRefusesAnUploadIfItsPortIsTaken(t *testing.T) {
+	gateway, client, readErrors := drainDuringUpload(t)
+	var successor net.Listener
+	require.Eventually(t, func() bool {
+		var err error
+		successor, err = net.Listen("tcp", gateway.address)
+		return err == nil
+	}, waitTimeout, pollInterval)
+	defer successor.Close()
+	_, err := io.WriteString(client, "ab")
+	require.NoError(t, err)
+	require.ErrorContains(t, <-readErrors, "the gateway is stopping")
 }

@@ -78,7 +78,10 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		socket.requester = s.newRequester(socket, startedAt)
 		gate, client = s.writeGate, socket.requester
-		s.requireConfirmation(writer, request, socket)
+		if s.requireConfirmation(writer, request, socket) {
+			s.proxiedUploadCount.Add(1)
+			defer s.proxiedUploadCount.Add(-1)
+		}
 		if request.TLS != nil && (request.ContentLength < 0 || request.ContentLength > maxSmallUploadSize) {
 			s.sockets.chargeRecordBuffer(socket)
 		}

@@ -34,8 +34,6 @@ type requester struct {
 	// watchedSocket is the connection whose close shows that the client has left. It is nil from the request for
 	// a confirmation until its arrival. The body has not ended then, so only the staging of blobs can commit.
 	watchedSocket atomic.Pointer[clientSocket]
-	// isUnconfirmed means that the waits for the body may have been a proxy's, after its client had left.
-	isUnconfirmed atomic.Bool
 }
 
 // newRequester is called when the header of a request has been read, at startedAt.
@@ -80,9 +78,6 @@ func (r *requester) CheckConnected() error {
 
 func (r *requester) GetTiming() metaclient.RequestTiming {
 	origin, sendingAt := r.server.clock.origin, r.socket.receive.getSendingAt()
-	if r.isUnconfirmed.Load() {
-		sendingAt = r.earliestArrival
-	}
 	return metaclient.RequestTiming{
 		ArrivedAt:    origin.Add(r.arrivedAt),
 		DelayStart:   origin.Add(max(sendingAt, uptime(r.sendingAt.Load()))),

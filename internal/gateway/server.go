@@ -66,9 +66,11 @@ type server struct {
 	// pendingUploads maps a token to its *pendingUpload.
 	pendingUploads      sync.Map
 	confirmationTimeout time.Duration
-	// confirmationMutex guards areConfirmationsStopped.
-	confirmationMutex       sync.Mutex
+	// confirmationMutex guards areConfirmationsStopped. A drain locks it while the listeners are closed.
+	confirmationMutex       sync.RWMutex
 	areConfirmationsStopped bool
+	// proxiedUploadCount requests in progress have a confirmedBody. blockedUploadCount wait for confirmationMutex.
+	proxiedUploadCount, blockedUploadCount atomic.Int64
 
 	listeners []net.Listener
 	// certificates is nil without HTTPS.
@@ -119,10 +121,7 @@ func (s *server) openListeners() error {
 		if err != nil {
 			return err
 		}
-		// HTTP/2 is not offered: a client could then abandon a request without closing its socket.
-		s.listeners = append(s.listeners, tls.NewListener(listener, &tls.Config{
-			GetCertificate: s.certificates.getCertificate, NextProtos: []string{"http/1.1"},
-		}))
+		s.listeners = append(s.listeners, s.newTLSListener(listener))
 	}
 	if config.ListenAddress != "" {
 		listener, err := s.openListener(config.ListenAddress)
@@ -143,12 +142,24 @@ func (s *server) openListener(address string) (net.Listener, error) {
 	return trackingListener{listener.(*net.TCPListener), s.sockets}, nil
 }
 
+func (s *server) newTLSListener(listener net.Listener) net.Listener {
+	// HTTP/2 is not offered: a client could then abandon a request without closing its socket.
+	return tls.NewListener(listener, &tls.Config{
+		GetCertificate: s.certificates.getCertificate, NextProtos: []string{"http/1.1"},
+	})
+}
+
+// closeListeners closes the listeners concurrently, because each takes at least handshakeTime.
 func (s *server) closeListeners() {
+	var closers sync.WaitGroup
 	for _, listener := range s.listeners {
-		if err := listener.Close(); err != nil {
-			s.config.Logger.Warn("closing a listener may have reset new connections", "error", err)
-		}
+		closers.Go(func() {
+			if err := listener.Close(); err != nil {
+				s.config.Logger.Warn("closing a listener may have reset new connections", "error", err)
+			}
+		})
 	}
+	closers.Wait()
 }
 
 // serveUntilDrained serves until ctx ends and the requests in progress have finished.
@@ -185,15 +196,12 @@ func (s *server) serveUntilDrained(ctx context.Context) {
 func (s *server) drainConnections(httpServer *httpserver.Server) {
 	s.isDraining.Store(true)
 	time.Sleep(s.config.DrainDelay)
-	s.stopConfirmations()
-	s.closeListeners()
-	for deadline := time.Now().Add(idleDrainDelay); s.sockets.countSockets() > 0 && time.Now().Before(deadline); {
-		time.Sleep(scanInterval)
-	}
+	s.pauseConfirmations(pauseTimeout)
 	defer time.AfterFunc(s.drainTimeout, s.sockets.cancelRequests).Stop()
 	timeout := s.drainTimeout + canceledAnswerTimeout
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	s.drainUploads(httpServer)
 	if abortedCount := httpServer.Shutdown(ctx); abortedCount > 0 {
 		s.config.Logger.Warn("closed the connections that did not finish",
 			"count", abortedCount, "timeout", timeout)
