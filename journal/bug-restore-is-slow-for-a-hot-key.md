@@ -13,4 +13,7 @@ Side by side on that machine, 2,000 uploads took 76 s instead of 157 s.
 **Still open.** The commits remain serial, and they take most of the time at these sizes. Each names the version that the previous one has created, which keeps concurrent runs and
 clients' writes safe, so a batch needs a new index command. That was not attempted.
 
+**Failed attempt.** Salvage wrote the receipts of a key in one batch after its last upload. 50 uploads then took 163 log entries instead of 211, but three commits of each were still serial.
+A key's later uploads also read the receipts of the earlier ones to detect duplicates, so it was not adopted.
+
 **Tests.** `TestQueriesOfARestoreAreLinearInTheOverwritesOfAKey` and `TestKnownBugRestoreCommitsTheUploadsOfAKeySerially` in `test/salvage`.
