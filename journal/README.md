@@ -391,6 +391,8 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A migration left a private object public](bug-migration-public-acl.md)
 - [The return from a migration overwrote the old store's objects](bug-migration-return-rewrites-originals.md)
 - [The documented migration omitted keys](bug-migration-skipped-keys.md)
+- [The documented migration copied no object of another storage class](bug-migration-storage-class.md)
+- [`check-migration` reported public objects beside a conditional Allow](bug-migration-unconditional-allow.md)
 - [A migration misses a key that MinIO does not list](bug-migration-unlisted-minio-key.md)
 - [MinIO behind a proxy was not recognized](bug-minio-behind-a-proxy.md)
 - [`mirror accept` deleted last copies that `held.jsonl` had not listed](bug-mirror-accepts-unlisted-changes.md)
@@ -410,7 +412,8 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The status counted a failed key several times](bug-mirror-failed-count.md)
 - [One failed part made the mirror send a whole multipart object again](bug-mirror-failed-part.md)
 - [A full destination deadlocked a hold](bug-mirror-full-destination-deadlocks-hold.md)
-- [A full destination stalls a hold's comparison until `mirror accept`](bug-mirror-full-destination-stalls-comparison.md)
+- [A full destination stalled a hold's comparison until `mirror accept`](bug-mirror-full-destination-stalls-comparison.md)
+- [A change to a private ACL in a gap of the log left a hidden grant](bug-mirror-gap-keeps-hidden-acl.md)
 - [`mirror accept` deleted an object that was listed only as `replace`](bug-mirror-held-delete.md)
 - [Held replacements blocked the held deletes at a full destination](bug-mirror-held-replacements-block-deletes.md)
 - [A private photo stayed public at the destination](bug-mirror-hidden-acl.md)
@@ -431,12 +434,15 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Restarts multiplied the rechecks of a mirror](bug-mirror-multiplied-rechecks.md)
 - [One restore of the destination began a hold for each bucket](bug-mirror-one-restore-two-holds.md)
 - [A salvaged object above 5 GiB could not be mirrored](bug-mirror-oversized-object.md)
+- [The mirror's key probe left a version and a marker](bug-mirror-probe-leaves-version.md)
 - [A proxy's 404 made the mirror drop deletes](bug-mirror-proxy-404.md)
 - [The retries of a refused bucket saturated the link](bug-mirror-refused-bucket-saturates-link.md)
 - [One refused destination bucket stopped the mirror of all buckets](bug-mirror-refused-bucket.md)
+- [The delete of a key that a proxy refuses failed for ever](bug-mirror-refused-delete.md)
 - [A refused lineage check permitted writes](bug-mirror-refused-lineage-check.md)
 - [The mirror ignored a restore of its destination](bug-mirror-restored-destination.md)
 - [A change of tags hid an emptied destination](bug-mirror-retagged-sample.md)
+- [The lag omitted accepted changes that a full destination refused](bug-mirror-retries-hide-lag.md)
 - [A rollback left a deleted key in the queue](bug-mirror-rollback-keeps-deleted-key.md)
 - [A second hold omitted the keys that were still held](bug-mirror-second-hold.md)
 - [The correction of a shared fast clock hid the lag](bug-mirror-shared-clock-hides-lag.md)
@@ -484,10 +490,12 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The preview of a restore ignored the end of a stale backup's log](bug-preview-ignores-log-tail.md)
 - [A raised date misled `undo`, the copy back and `check-erased`](bug-raised-date-misleads-undo-and-salvage.md)
 - [A read-only disk never registered](bug-read-only-disk-never-registered.md)
+- [An object in a recreated bucket passed the date conditions of a deleted one](bug-recreated-bucket-gives-stale-304.md)
 - [A bucket that an earlier restore had recreated got a deleted key back](bug-recreated-bucket-revives-deleted-key.md)
 - [A PUT in progress committed under the former key after `reencrypt`](bug-reencrypt-misses-put-in-progress.md)
 - [`data-key reencrypt` left an object under the former key](bug-reencrypt-skips-replaced-version.md)
 - [After a re-encryption, a second restore made an overwritten version current](bug-reencrypted-copy-returns-twice.md)
+- [A re-encrypted version with a future date replaced its overwrite after a restore](bug-reencrypted-future-date-follows-overwrite.md)
 - [A re-encrypted upload returned as two versions](bug-reencrypted-upload-twice.md)
 - [A re-encryption changed the bucket and the order of salvaged uploads](bug-reencryption-misleads-salvage.md)
 - [A refused `init` was missing from the admin log](bug-refused-init-not-logged.md)
@@ -522,7 +530,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`restore --until` listed an object as without bytes that `finish-restore` repaired](bug-restore-lists-repairable-object.md)
 - [A restore loses a copy of an object onto itself](bug-restore-loses-copy-onto-itself.md)
 - [A restore lost the empty objects that followed the backup](bug-restore-loses-empty-objects.md)
-- [A restore reports the discarded attempt of an acknowledged PUT as `failed`](bug-restore-reports-acknowledged-put-as-failed.md)
+- [A restore reported the discarded attempt of an acknowledged PUT as `failed`](bug-restore-reports-acknowledged-put-as-failed.md)
 - [A restore changes which of two concurrent uploads is current](bug-restore-swaps-concurrent-uploads.md)
 - [The restore of an unfinished adoption revived a deleted bucket](bug-restored-adoption-revives-deleted-bucket.md)
 - [A restore brought back the pause of background work](bug-restored-pause.md)
@@ -537,6 +545,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The status was `SAFE` while a metadata node was down](bug-safe-with-learner-down.md)
 - [A salvaged upload gets another version ID (open)](bug-salvage-changes-version-ids.md)
 - [The limit on buckets kept a restore from ending](bug-salvage-exceeds-bucket-limit.md)
+- [A restore changed the ETag, parts and checksum of a multipart object](bug-salvage-joins-multipart-object.md)
 - [A restore dropped user metadata whose names begin with salvage-](bug-salvage-metadata-dropped.md)
 - [A re-encrypted multipart upload lost its checksum in a restore](bug-salvaged-reencryption-loses-checksum.md)
 - [The scrub of a small store never ended](bug-scrub-never-ended.md)
@@ -573,7 +582,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [During a restore, status called unsearched disks safe to switch off](bug-status-gives-up-unsearched-disks.md)
 - [A stopped mirror's report covered later deletes after a clock correction](bug-stopped-mirror-covers-later-deletes.md)
 - [A stopping gateway dropped a write without an answer](bug-stopping-gateway-drops-write.md)
-- [A third restore duplicates a re-encrypted upload](bug-third-restore-duplicates-reencrypted-upload.md)
+- [A third restore duplicated a re-encrypted upload](bug-third-restore-duplicates-reencrypted-upload.md)
 - [A TLS alert made an abandoned request look new](bug-tls-alert-hides-delay.md)
 - [A torn sector could damage acknowledged records](bug-torn-sector.md)
 - [A transfer waited without a timeout for its source's verification](bug-transfer-waits-for-verification.md)
@@ -606,6 +615,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A data node exited if the first `--meta` name did not resolve](bug-unresolvable-first-meta-entry.md)
 - [An archive that could not be restored was reported as current](bug-unrestorable-archive-reported-current.md)
 - [A down node that no salvage had searched was called safe to switch off](bug-unsearched-node-safe-to-switch-off.md)
+- [Retention removed the last intact checkpoint in favour of a damaged one of release 0.3.0](bug-unverified-checkpoint-expires-intact-one.md)
 - [A rollback of metadata disks lost acknowledged writes unnoticed](bug-unwitnessed-rollback.md)
 - [An acknowledged If-Match PUT stayed behind, also with --keys](bug-update-after-a-return-stays.md)
 - [An upgrade stalled a running archive of the older release](bug-upgrade-stalls-archive.md)
