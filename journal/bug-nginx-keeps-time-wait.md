@@ -11,6 +11,6 @@
 14,095 writes without TLS and 3,187 with it then left no port in TIME_WAIT at nginx.
 
 **What remains.** With TLS, each write with a body takes two handshakes. On a busy machine one nginx process passed 80 to 200 writes a second, and
-1,500 with the reused connections of release 0.3.0. In one of three such overloads, 29 writes got 502. That is a cost of [the confirmation](bug-nginx-hides-close.md).
+1,500 with the reused connections of release 0.3.0. In one of three such overloads, 29 writes [got 502](bug-nginx-slow-handshakes.md). The rate is a cost of [the confirmation](bug-nginx-hides-close.md).
 
 **Test.** `TestResponsesToNginxWritesWaitForTheFIN`.
