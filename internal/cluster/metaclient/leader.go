@@ -3,6 +3,7 @@ package metaclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"photostore/internal/base/wait"
@@ -34,10 +35,19 @@ func CallLeader[Request, Response any](
 type LeaderAttempts struct {
 	// isRepeated is set once an attempt without an answer may have taken effect.
 	isRepeated bool
+	// refusal is the error that a member sent, if all later attempts only timed out.
+	refusal error
 }
 
 // RecordAttempt takes the error of an attempt, which may be nil, and reports whether it is the leader's answer.
 func (a *LeaderAttempts) RecordAttempt(err error) (isFinal bool) {
+	if !errors.Is(err, context.DeadlineExceeded) {
+		a.refusal = nil
+		// The cause of an error stays in its process, so one that has a cause is a failure of the transport.
+		if errors.Unwrap(err) == nil && model.CodeOf(err) != model.CodeNotLeader {
+			a.refusal = err
+		}
+	}
 	switch model.CodeOf(err) {
 	case model.CodeOutcomeUnknown:
 		a.isRepeated = true
@@ -53,6 +63,12 @@ func (a *LeaderAttempts) DescribeTimeout(lastErr error) error {
 	code := model.CodeUnavailable
 	if a.isRepeated {
 		code = model.CodeOutcomeUnknown
+	}
+	if a.refusal != nil && errors.Is(lastErr, a.refusal) {
+		return model.Errorf(code, "the retries timed out: %w", lastErr)
+	}
+	if a.refusal != nil && lastErr != nil {
+		return model.Errorf(code, "the retries timed out: %v; last attempt: %w", a.refusal, lastErr)
 	}
 	return model.Errorf(code, "no metadata leader answered in time: %w", cmp.Or(lastErr, context.DeadlineExceeded))
 }
