@@ -23,7 +23,7 @@ const reportTimeout = 2 * time.Second
 type memberHistory struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
-	// State is "down", "empty", "fenced", "leader" or "up".
+	// State is "down", "empty", "superseded", "fenced", "leader" or "up".
 	State string `json:"state"`
 	// Branch numbers the committed histories. Members whose logs have forked have different numbers.
 	Branch    int           `json:"branch"`
@@ -77,6 +77,8 @@ func formatReportState(report *wire.MemberReport) string {
 	switch {
 	case report.Group == 0:
 		return "empty"
+	case report.Fence.IsSuperseded:
+		return "superseded"
 	case report.Fence.IsSet():
 		return "fenced"
 	case report.IsLeader:

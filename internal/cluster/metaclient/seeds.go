@@ -17,13 +17,32 @@ import (
 // seedProbeTimeout bounds the wait for an entry of Config.Addresses that is not a member of the group that answered.
 const seedProbeTimeout = time.Second
 
+// memberProbeTimeout bounds the wait for a member of that group. A hung one delays a client's first read by it.
+const memberProbeTimeout = 100 * time.Millisecond
+
 // checkFirstState returns an error if an entry of Config.Addresses belongs to another group than state. Clusters
 // can share a secret, so nothing else says which one was meant. A probe needs no leader.
 func (c *Client) checkFirstState(state *indexquery.State) error {
+	if err := c.checkNotSuperseded(state); err != nil {
+		return err
+	}
 	_, err := c.probeSeeds(context.Background(), state)
 	// A concurrent read may have set the cluster meanwhile.
 	known := indexquery.State{Cluster: c.GetState().Cluster}
 	return cmp.Or(err, checkSuccession(&known, state))
+}
+
+// checkNotSuperseded returns an error if a member of the group of state now belongs to a restored group. The other
+// members fence themselves when they learn that, but they may not reach it, or may run an older release.
+func (c *Client) checkNotSuperseded(state *indexquery.State) error {
+	for _, report := range c.requestReports(context.Background(), state.Members, memberProbeTimeout) {
+		if report.Supersedes(state.Witness.Group, state.Cluster, state.Lineage) {
+			return model.Errorf(model.CodeWrongCluster,
+				"a restore on %s has replaced the metadata group of %v; stop the members that were not restored",
+				report.Address, state.Members)
+		}
+	}
+	return nil
 }
 
 // groupConflict is the reason why a client uses a group no longer.
@@ -61,15 +80,16 @@ func (c *Client) watchSeeds(ctx context.Context) {
 }
 
 // probeSeeds returns the number of entries of Config.Addresses that are silent or empty, and no members of the
-// group of state. It fails if one belongs to another group.
+// group of state. It fails if one belongs to another group, unless that is a fenced predecessor.
 func (c *Client) probeSeeds(ctx context.Context, state *indexquery.State) (undecidedCount int, _ error) {
 	seeds := slices.DeleteFunc(slices.Clone(c.router.seeds),
 		func(seed string) bool { return slices.Contains(state.Members, seed) })
 	var conflicts error
-	for index, group := range c.requestGroups(ctx, seeds) {
-		if group == 0 {
+	for index, report := range c.requestReports(ctx, seeds, seedProbeTimeout) {
+		isPredecessor := report.Fence.IsSuperseded && report.Cluster == state.Cluster && report.Lineage < state.Lineage
+		if report.Group == 0 || isPredecessor {
 			undecidedCount++
-		} else if group != state.Witness.Group {
+		} else if report.Group != state.Witness.Group {
 			conflicts = errors.Join(conflicts, newTwoGroupsError(seeds[index], state.Members))
 		}
 	}
@@ -80,31 +100,31 @@ func (c *Client) probeSeeds(ctx context.Context, state *indexquery.State) (undec
 // is for a caller that uses them without a read.
 func (c *Client) CheckAddresses(ctx context.Context) error {
 	seeds := c.router.seeds
-	groups := c.requestGroups(ctx, seeds)
-	firstIndex := slices.IndexFunc(groups, func(group uint64) bool { return group != 0 })
-	for index, group := range groups {
-		if group != 0 && group != groups[firstIndex] {
+	reports := c.requestReports(ctx, seeds, seedProbeTimeout)
+	firstIndex := slices.IndexFunc(reports, func(report wire.MemberReport) bool { return report.Group != 0 })
+	for index, report := range reports {
+		if report.Group != 0 && report.Group != reports[firstIndex].Group {
 			return newTwoGroupsError(seeds[index], seeds[firstIndex:firstIndex+1])
 		}
 	}
 	return nil
 }
 
-// requestGroups returns the group of the node at each of addresses, or zero if it is silent or empty.
-func (c *Client) requestGroups(ctx context.Context, addresses []string) []uint64 {
-	ctx, cancel := context.WithTimeout(ctx, seedProbeTimeout)
+// requestReports returns the report of the node at each of addresses, or zero if it is silent for timeout.
+func (c *Client) requestReports(ctx context.Context, addresses []string, timeout time.Duration) []wire.MemberReport {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var probes sync.WaitGroup
-	groups := make([]uint64, len(addresses))
+	reports := make([]wire.MemberReport, len(addresses))
 	for index, address := range addresses {
 		probes.Go(func() {
 			if report, err := wire.MethodRaftProbe.Call(ctx, c.transport, address, &wire.MemberReport{}); err == nil {
-				groups[index] = report.Group
+				reports[index] = *report
 			}
 		})
 	}
 	probes.Wait()
-	return groups
+	return reports
 }
 
 func newTwoGroupsError(seed string, members []string) error {

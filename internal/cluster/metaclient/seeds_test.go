@@ -103,3 +103,30 @@ func TestKnownBugStaleSeedSelectsItsGroupWhileTheOthersAreDown(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+// The members of the replaced group are not fenced, as if they could not reach the restored one.
+func TestGroupIsRefusedIfItsMemberHasANewerLineage(t *testing.T) {
+	t.Parallel()
+	credentials := rpctest.NewCredentials(t)
+	checkWithMember := func(report wire.MemberReport) error {
+		_, address := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
+			wire.MethodRaftProbe.Handle(server, func(context.Context, *wire.MemberReport) (*wire.MemberReport, error) {
+				return &report, nil
+			})
+		})
+		client := New(Config{Addresses: []string{address}, Credentials: credentials})
+		defer client.Close()
+		// This opens the connection, which can outlast memberProbeTimeout on a busy host.
+		require.NoError(t, client.CheckAddresses(t.Context()))
+		return client.checkFirstState(&indexquery.State{
+			Cluster: 1, Lineage: 5, Witness: model.Witness{Group: 1}, Members: []string{address},
+		})
+	}
+	require.NoError(t, checkWithMember(wire.MemberReport{Group: 2, Cluster: 1, Lineage: 4}))
+	require.NoError(t, checkWithMember(wire.MemberReport{Group: 2, Cluster: 2, Lineage: 6}))
+	// A reply that is later than memberProbeTimeout counts as silence.
+	require.Eventually(t, func() bool {
+		err := checkWithMember(wire.MemberReport{Group: 2, Cluster: 1, Lineage: 6})
+		return model.CodeOf(err) == model.CodeWrongCluster
+	}, requestTimeout, memberProbeTimeout)
+}

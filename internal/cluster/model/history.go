@@ -112,6 +112,8 @@ type Fence struct {
 	// IsFork is set if the node has committed other entries in place of MissingEntry. Otherwise
 	// the log of every member ends before it.
 	IsFork bool `cbor:"2,keyasint,omitempty" json:"fork"`
+	// IsSuperseded is set, with IsFork, if MissingEntry belongs to a group that has replaced the node's by a restore.
+	IsSuperseded bool `cbor:"3,keyasint,omitempty" json:"superseded,omitempty"`
 }
 
 // IsSet reports whether the node is fenced.

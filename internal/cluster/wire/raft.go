@@ -131,6 +131,14 @@ type MemberReport struct {
 	// RetainedIndex is the index after which a leader keeps its log for other members. It is nil for a
 	// follower, and before release 0.3.0.
 	RetainedIndex *uint64 `cbor:"50,keyasint,omitempty"`
+	// Cluster and Lineage are those of the node's index. They are zero if Group is, and before release 0.4.0.
+	Cluster model.ClusterID `cbor:"151,keyasint,omitempty"`
+	Lineage model.Lineage   `cbor:"152,keyasint,omitempty"`
+}
+
+// Supersedes reports whether the node's group has replaced group, which holds lineage of cluster.
+func (r *MemberReport) Supersedes(group uint64, cluster model.ClusterID, lineage model.Lineage) bool {
+	return r.Group != group && cluster != 0 && r.Cluster == cluster && r.Lineage > lineage
 }
 
 // StateChecksum is the checksum of a member's state after the log entry at Index.

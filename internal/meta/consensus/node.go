@@ -66,6 +66,8 @@ type Config struct {
 	Prefetch func([]model.Proposal)
 	// IsDisposable is replica.Config.IsDisposable.
 	IsDisposable func(proposal []byte) bool
+	// GetLineage is replica.Config.GetLineage.
+	GetLineage func() (model.ClusterID, model.Lineage)
 }
 
 // Status is a summary of a Node.
@@ -135,7 +137,7 @@ func Open(config Config) (*Node, error) {
 	}
 	core := replica.NewCore(replica.Config{
 		Name: config.Name, Address: config.Address, Logger: config.Logger, IsDisposable: config.IsDisposable,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GetLineage: config.GetLineage,
 	}, storage)
 	n := &Node{
 		config:       config,

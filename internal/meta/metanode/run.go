@@ -131,7 +131,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.group, err = consensus.Open(consensus.Config{
 		Name: config.Name, Address: config.AdvertiseAddress,
 		Directory: raftDirectory, FS: fileSystem, ReserveBytes: config.ReserveBytes,
-		Verifier: index.CheckpointVerifier{}, IsDisposable: IsDisposable,
+		Verifier: index.CheckpointVerifier{}, IsDisposable: IsDisposable, GetLineage: n.getLineage,
 		StageBackup:  n.newStageFunc(memory.cacheBytes),
 		StateMachine: n.index, Prefetch: n.index.Prefetch, Server: server,
 		Credentials: config.Credentials, Logger: config.Logger, Metrics: config.Metrics,
@@ -191,4 +191,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer cancel()
 	server.Shutdown(drainCtx)
 	return err
+}
+
+func (n *node) getLineage() (model.ClusterID, model.Lineage) {
+	state := n.index.GetState()
+	return state.Cluster, state.Lineage
 }

@@ -49,6 +49,8 @@ type Config struct {
 	// IsDisposable reports whether the leader made a proposal on its own behalf, so that no client
 	// relies on it. If it is nil, no proposal is disposable. See forkState.
 	IsDisposable func(proposal []byte) bool
+	// GetLineage, unless nil, identifies the state of the state machine. It must not block. See forkState.
+	GetLineage func() (model.ClusterID, model.Lineage)
 }
 
 // Envelope is a Raft message for the member at Address. It may be lost, delayed or duplicated.

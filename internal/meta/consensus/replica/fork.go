@@ -41,6 +41,8 @@ const (
 //     entry from its reports. Only an operator can choose a branch, which starts a new lineage.
 //  4. It also fences itself if every member's log ends before an entry that is known to be
 //     committed. Nothing was overwritten then, so this fence ends if a log with the entry returns.
+//  5. It also fences itself if the node at a member's address has a newer lineage of its cluster. An
+//     operator has then replaced this group while this member was unreachable. Its peers adopt the fence.
 //
 // Example: B and C commit entries 10 to 12 in term 700 while A is down. Both stop, B's disk is
 // rolled back, and no client has seen those entries. A and B elect a leader in term 450 and commit
@@ -148,7 +150,9 @@ func (c *Core) isOnOtherBranch(entry model.EntryID) bool {
 
 // compareFences adopts the fence of a peer on the same branch, and ends a fence of rule 4.
 func (c *Core) compareFences(report wire.MemberReport, peerHistory model.History) {
-	if report.Fence.IsSet() {
+	if report.Fence.IsSuperseded {
+		c.setFence(report.Fence)
+	} else if report.Fence.IsSet() {
 		c.fenceIfContradicted(report.Fence.MissingEntry)
 	}
 	fence := c.state.Fence
@@ -190,6 +194,13 @@ func (c *Core) fenceIfRegressed() {
 	}
 }
 
+// fenceIfSuperseded applies rule 5 to the reply to a probe.
+func (c *Core) fenceIfSuperseded(report wire.MemberReport) {
+	if own := c.GetReport(); !c.fork.isDiscarding && report.Supersedes(own.Group, own.Cluster, own.Lineage) {
+		c.setFence(model.Fence{MissingEntry: report.Applied, IsFork: true, IsSuperseded: true})
+	}
+}
+
 // isRemoved reports whether the newest member list that this node knows of lacks its name. The group
 // may then have no member in common with this node's own list.
 func (c *Core) isRemoved() bool {
@@ -209,6 +220,10 @@ func (c *Core) setFence(fence model.Fence) {
 }
 
 func (c *Core) newFencedError() error {
+	if c.state.Fence.IsSuperseded {
+		return model.Errorf(model.CodeUnavailable, "metadata node %s is fenced: a restore has replaced its group; "+
+			"stop it, and name the members of the restored group in --meta", c.config.Name)
+	}
 	fence, cause := c.state.Fence, "every member's log ends before"
 	if fence.IsFork {
 		cause = "its log has forked and lacks"

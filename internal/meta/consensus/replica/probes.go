@@ -112,6 +112,9 @@ func (c *Core) GetReport() wire.MemberReport {
 		IsCorrupt:           c.health.isCorrupt,
 		DiscardedID:         c.chooseDiscardedMember(),
 	}
+	if report.Group != 0 && c.config.GetLineage != nil {
+		report.Cluster, report.Lineage = c.config.GetLineage()
+	}
 	if report.IsLeader {
 		report.RetainedIndex = new(c.GetRetainedIndex())
 	}
@@ -135,6 +138,7 @@ func (c *Core) HandleProbeReply(member model.Member, report wire.MemberReport) {
 	c.learnFromReport(report)
 	c.noteProbeReply(report)
 	if report.ID != member.ID {
+		c.fenceIfSuperseded(report)
 		c.replaceMember(member, report)
 	}
 }

@@ -1,0 +1,84 @@
+package metagroup
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/wire"
+	"photostore/test/harness"
+	"photostore/test/knownbug"
+)
+
+// restoreWithoutMajority pauses meta-1 and meta-2, restores meta-3 as a group of one, and deletes the key "deleted".
+func restoreWithoutMajority(t *testing.T) (*harness.Cluster, *harness.Bucket) {
+	cluster := startForkCluster(t, 3)
+	bucket := cluster.CreateBucket("photos")
+	cluster.Run("member", "transfer", "meta-3")
+	bucket.PutRandomObject("deleted", 100)
+	bucket.PutRandomObject("kept", 100)
+	cluster.Pause("meta-1", "meta-2")
+	survivor, directory := cluster.GetNode("meta-3").Address, filepath.Join(t.TempDir(), "backup")
+	cluster.Run("backup", "--allow-stale", "--meta", survivor, directory)
+	cluster.Kill("meta-3")
+	cluster.Wipe("meta-3")
+	cluster.Start("meta-3")
+	cluster.Run("restore", "--open", "--meta", survivor, directory)
+	harness.WaitUntil(t, func() error { return bucket.DeleteObject(t.Context(), "deleted") })
+	cluster.Kill("gateway-1")
+	return cluster, bucket
+}
+
+func waitUntilSuperseded(t *testing.T, cluster *harness.Cluster, names ...string) {
+	t.Helper()
+	transport := cluster.ConnectMetadata().GetTransport()
+	for _, name := range names {
+		address := cluster.GetNode(name).Address
+		harness.WaitUntil(t, func() error {
+			report, err := wire.MethodRaftProbe.Call(t.Context(), transport, address, &wire.MemberReport{})
+			if err == nil && !report.Fence.IsSuperseded {
+				return errors.New(name + " is not fenced as superseded")
+			}
+			return err
+		})
+	}
+}
+
+func TestMajorityThatReturnsAfterARestoreFencesItself(t *testing.T) {
+	cluster, bucket := restoreWithoutMajority(t)
+	cluster.Resume("meta-1", "meta-2")
+	waitUntilSuperseded(t, cluster, "meta-1", "meta-2")
+	cluster.Start("gateway-1")
+	cluster.WaitForReadiness("gateway-1")
+	_, err := bucket.GetObject(t.Context(), "deleted")
+	require.ErrorContains(t, err, "NoSuchKey")
+	_, err = bucket.GetObject(t.Context(), "kept")
+	require.NoError(t, err)
+	require.NotContains(t, cluster.Run("member", "list"), "meta-1")
+	cluster.Run("backup", "--allow-stale", "--meta", cluster.GetNode("meta-1").Address,
+		filepath.Join(t.TempDir(), "backup"))
+
+	cluster.Kill("meta-3")
+	cluster.Terminate("meta-1", "meta-2")
+	cluster.Start("meta-1", "meta-2")
+	waitUntilSuperseded(t, cluster, "meta-1", "meta-2")
+}
+
+// The two members and the gateway exchange the same messages as a group that has only lost its third member.
+func TestKnownBugReplacedMajorityServesWhileTheRestoredMemberIsDown(t *testing.T) {
+	cluster, bucket := restoreWithoutMajority(t)
+	cluster.Kill("meta-3")
+	cluster.Resume("meta-1", "meta-2")
+	cluster.Start("gateway-1")
+	var violation error
+	for deadline := time.Now().Add(time.Minute); violation == nil && time.Now().Before(deadline); {
+		if _, err := bucket.GetObject(t.Context(), "deleted"); err == nil {
+			violation = errors.New("the replaced group serves an object that the restored group has deleted")
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
