@@ -139,7 +139,9 @@ func (n *Node) createGroup(
 		if err := n.extendLog(func(core *replica.Core) { core.CompleteBootstrap(record) }); err != nil {
 			return err
 		}
-		isFormed := func(status Status) bool { return status.Leader != "" && status.LearnerCount == 0 }
+		isFormed := func(status Status) bool {
+			return status.Leader != "" && status.LearnerCount == 0 && !status.IsSyncingMembership
+		}
 		if _, err := n.waitForStatus(ctx, isFormed); err != nil {
 			return model.Errorf(model.CodeOutcomeUnknown,
 				"the cluster exists, but not all members vote yet; see 'photostore member list': %v", err)

@@ -162,7 +162,16 @@ func (n *Node) listConfirmedMembers(ctx context.Context, _ rpc.Empty) ([]wire.Me
 	if err := n.ReadBarrier(ctx); err != nil {
 		return nil, err
 	}
-	return queryCore(n, (*replica.Core).ListMembers)
+	members, err := queryCore(n, (*replica.Core).ListMembers)
+	if err != nil {
+		return nil, err
+	}
+	// The commands that change the membership succeed when they get this list, so it must survive a crash.
+	status, err := n.waitForStatus(ctx, func(status Status) bool { return !status.IsSyncingMembership })
+	if err != nil || status.Leader != n.config.Address {
+		return nil, model.Errorf(model.CodeUnavailable, "a majority of the voters has not synced the member list yet")
+	}
+	return members, nil
 }
 
 func (n *Node) addMember(ctx context.Context, address string) (model.Member, error) {

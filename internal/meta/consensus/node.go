@@ -99,7 +99,7 @@ type Node struct {
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	core  *replica.Core
-	// roleChanged is closed and replaced when the leader, the term or the member list changes.
+	// roleChanged is closed and replaced when the leader, the term or the member list changes, or that list is synced.
 	roleChanged chan struct{}
 	appends     *workQueue[replica.AppendTask]
 	applies     *workQueue[replica.ApplyTask]
@@ -229,7 +229,8 @@ func (n *Node) publishStatus() {
 	}
 	n.status.Store(status)
 	hasNewLeader := current.Leader != previous.Leader || current.IsLeader != previous.IsLeader
-	if hasNewMembers || hasNewLeader || current.Term != previous.Term {
+	hasSyncedMembers := previous.IsSyncingMembership && !current.IsSyncingMembership
+	if hasNewMembers || hasSyncedMembers || hasNewLeader || current.Term != previous.Term {
 		close(n.roleChanged)
 		n.roleChanged = make(chan struct{})
 	}
@@ -239,7 +240,7 @@ func (n *Node) publishStatus() {
 func (n *Node) GetStatus() Status { return *n.status.Load() }
 
 // waitForStatus returns the first status that satisfies isExpected, which may depend only on the
-// leader, the term and the member list.
+// leader, the term, the member list and IsSyncingMembership.
 func (n *Node) waitForStatus(ctx context.Context, isExpected func(Status) bool) (Status, error) {
 	for {
 		n.mutex.Lock()

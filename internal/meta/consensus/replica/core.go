@@ -162,6 +162,7 @@ func (c *Core) runLeaderDuties() {
 	c.tickBackpressure()
 	c.repeatSnapshotOffers()
 	c.transferIfUnhealthy()
+	c.syncMembership()
 	c.tickRemoval()
 	c.promoteLearner()
 	c.scheduleChecksum()
@@ -397,6 +398,9 @@ func (c *Core) CompleteApply(result ApplyResult) {
 	c.setRecord(result.record)
 	if c.node != nil && previous.MembershipIndex != c.record.MembershipIndex {
 		c.reconfigureRaft(previous.Members)
+		if c.role == raft.StateLeader {
+			c.proposals.membershipSyncIndex = unproposedIndex
+		}
 	}
 	c.completeProposals(result.results)
 	for _, task := range result.Checksums {
@@ -406,6 +410,7 @@ func (c *Core) CompleteApply(result ApplyResult) {
 		c.deliverResponses(task.message.GetResponses())
 	}
 	c.collectReady()
+	c.syncMembership()
 }
 
 func (c *Core) deliverResponses(responses []*raftpb.Message) {

@@ -72,6 +72,8 @@ type Status struct {
 	// Witness is the last applied entry.
 	Witness         model.Witness
 	MembershipIndex uint64
+	// IsSyncingMembership is set on a leader until a majority of the voters has synced the commit of MembershipIndex.
+	IsSyncingMembership bool
 	// LowDiskMember names a member whose disk is nearly full, or is empty.
 	LowDiskMember string
 	// HasDiverged is set if a peer's state differed from this member's at the last comparison.
@@ -102,6 +104,7 @@ func (c *Core) GetStatus() Status {
 			Group: c.record.Group, Term: applied.Term, Index: model.LogIndex(applied.Index),
 		},
 		MembershipIndex:     c.record.MembershipIndex,
+		IsSyncingMembership: c.proposals.membershipSyncIndex > applied.Index,
 		LowDiskMember:       c.findLowDiskMember(),
 		HasDiverged:         isContradicted || c.state.DiffersFromMajority,
 		LeaderChangeCount:   c.election.leaderChangeCount,

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -21,6 +22,9 @@ const maxPromotionLagTicks = 2 * ticksPerSecond
 
 // maxRemovalLagTicks is how much later than the present majority the remaining one may store an entry.
 const maxRemovalLagTicks = stallTicks / 2
+
+// unproposedIndex stands for the index of an entry that is not in the log yet.
+const unproposedIndex = math.MaxUint64
 
 // BeginBootstrap suspends an empty core and returns the first record of a new group, for
 // Storage.CreateGroup or Storage.RestoreGroup. peers are the reports of the other members, and base
@@ -326,6 +330,16 @@ func (c *Core) proposeMembers(members []model.Member, done ProposalCallback) {
 	c.proposals.membershipIndex = c.lastEntry.Index + 1
 	c.proposals.appended = append(c.proposals.appended, proposal{index: c.proposals.membershipIndex, done: done})
 	c.collectReady()
+}
+
+// syncMembership proposes an empty entry after the leader has applied a membership change. A member syncs its commit
+// index only with an entry, so until then a crash returns it to the former voters, whose majority may be gone.
+// Raft refuses the entry during a transfer of leadership, so each tick repeats the call.
+func (c *Core) syncMembership() {
+	if c.proposals.membershipSyncIndex == unproposedIndex && c.node.Propose(nil) == nil {
+		c.proposals.membershipSyncIndex = c.lastEntry.Index + 1
+		c.collectReady()
+	}
 }
 
 // reconfigureRaft tells Raft the difference between previous and the applied member list. Additions

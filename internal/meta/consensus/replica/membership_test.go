@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -171,4 +172,44 @@ func TestRemovalIsRefusedBetweenTheStallsOfASlowDisk(t *testing.T) {
 	require.Equal(t, model.CodeInvalidRequest, model.CodeOf(c.removeMember(followers[1].name)))
 	c.runTicks(10 * ticksPerSecond)
 	require.NoError(t, c.removeMember(followers[1].name))
+}
+
+// No client writes after the change, so no proposal syncs the commit index.
+func TestMajorityOfNewMembersRestartsAfterAChange(t *testing.T) {
+	for _, sizes := range [][2]int{{5, 3}, {3, 1}, {1, 3}} {
+		t.Run(fmt.Sprintf("%d to %d", sizes[0], sizes[1]), func(t *testing.T) {
+			c := newCluster(t, 1, sizes[0])
+			leader := c.waitForLeader()
+			for len(c.members) < sizes[1] {
+				require.NoError(t, c.addMember(c.addEmptyNode().core.GetReport()))
+				c.waitUntil("the member votes", func() bool { return leader.core.GetStatus().LearnerCount == 0 })
+			}
+			members := append(c.listFollowers(), leader)
+			for ; len(members) > sizes[1]; members = members[1:] {
+				require.NoError(t, c.removeMember(members[0].name))
+				c.crash(members[0])
+			}
+			c.waitUntil("the change is synced", func() bool { return !leader.core.GetStatus().IsSyncingMembership })
+			c.crash(members...)
+			c.start(members[:len(members)/2+1]...)
+			c.commit(1)
+		})
+	}
+}
+
+func TestMembershipIsSyncingUntilAMajorityStoresAFurtherEntry(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, followers := c.waitForLeader(), c.listFollowers()
+	leader.isApplyStalled = true
+	removal := c.submit(leader, func(done replica.ProposalCallback) {
+		leader.core.RemoveMember(followers[0].name, done)
+	})
+	c.waitUntil("a follower applies the change", func() bool { return len(followers[1].core.GetMembers()) == 2 })
+	leader.isApplyStalled, followers[1].isDiskStalled = false, true
+	require.NoError(t, c.waitForOutcome(removal))
+	c.runTicks(3)
+	require.True(t, leader.core.GetStatus().IsSyncingMembership)
+	followers[1].isDiskStalled = false
+	c.runTicks(3)
+	require.False(t, leader.core.GetStatus().IsSyncingMembership)
 }

@@ -36,8 +36,10 @@ type proposalQueue struct {
 	writeCount int
 	// membershipIndex is the index of the last membership change that this member proposed.
 	membershipIndex uint64
-	backpressure    backpressure
-	removal         *pendingRemoval
+	// membershipSyncIndex is the index of the entry of syncMembership, or unproposedIndex while that is due.
+	membershipSyncIndex uint64
+	backpressure        backpressure
+	removal             *pendingRemoval
 }
 
 // Propose submits data to the state machine of every member.
@@ -131,6 +133,7 @@ func (c *Core) failProposals() {
 		queue.removal = nil
 	}
 	queue.appended, queue.waiting, queue.membershipIndex, queue.backpressure = nil, nil, 0, backpressure{}
+	queue.membershipSyncIndex = 0
 }
 
 func (c *Core) dropProposals(proposals []proposal, err error) {
