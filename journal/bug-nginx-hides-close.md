@@ -32,10 +32,10 @@ Without the confirmation 38 returned. With it none did, in four runs. Three of t
 
 **Wrong guess.** The first version confirmed only streamed uploads, although an earlier test had seen 4 of 12 smaller ones commit over HTTPS.
 When nginx ran for 1 ms between pauses of 150 ms, 30 of 60 such uploads of 3,000 to 99,000 bytes returned: on a reused TLS connection nginx sent them first, and closed the gateway's
-connection afterwards. With a confirmation for every body, none returned in two runs. Neither did a PUT without a body, which gets no confirmation,
+connection afterwards. With a confirmation for every body, none returned in two runs. Neither did a PUT without a body, which [then got no confirmation](bug-nginx-write-without-body.md),
 with headers of 600 to 30,000 bytes.
 
-**Cost.** One TCP handshake between nginx and a gateway for each write, and a second one if the write has a body. An abandoned upload keeps its last blob
+**Cost.** Two TCP handshakes between nginx and a gateway for each write. An abandoned upload keeps its last blob
 in the gateway's memory or spool for 10 s. An upload that its gateway does not read for 15 s gets 504. Each server of an upstream must be a single gateway.
 
 **What remains.** A close that has not yet reached nginx's host is unknown to any proxy.

@@ -19,7 +19,7 @@ import (
 //  2. nginx checks its client, and sends the token to the same gateway on a second connection.
 //  3. That connection replaces the first: it gets the response, and nginx closes it if the client leaves.
 //
-// deploy/nginx/photostore.conf has the other side.
+// A write without a body is confirmed after its admission. deploy/nginx/photostore.conf has the other side.
 const (
 	confirmUploadHeader = "X-Photostore-Confirm-Upload"
 	tokenHeader         = "X-Photostore-Upload-Token" //nolint:gosec // This is a header's name.
@@ -31,6 +31,8 @@ const (
 		"X-Accel-Redirect: @confirm_upload\r\n" + tokenHeader + ": "
 	unknownTokenResponse = `<?xml version="1.0" encoding="UTF-8"?>` + "\n<Error><Code>ServiceUnavailable</Code>" +
 		"<Message>The proxy confirmed the upload too late, or at another gateway.</Message></Error>"
+	unconfirmedResponse = `<?xml version="1.0" encoding="UTF-8"?>` + "\n<Error><Code>ServiceUnavailable</Code>" +
+		"<Message>The proxy did not confirm that its client is connected.</Message></Error>"
 )
 
 var errUnconfirmed = model.Errorf(model.CodeUnavailable, "the proxy did not confirm that its client is connected")
@@ -59,20 +61,24 @@ func (b confirmedBody) Read(data []byte) (int, error) {
 	return count, err
 }
 
-// requireConfirmation reports whether the body of request needs a confirmation.
-func (s *server) requireConfirmation(writer http.ResponseWriter, request *http.Request, socket *clientSocket) bool {
+// requireConfirmation reports whether request needs a confirmation.
+func requireConfirmation(request *http.Request, socket *clientSocket) bool {
 	if request.Header[confirmUploadHeader] == nil {
 		return false
 	}
 	if request.Close {
 		socket.corkOutput()
 	}
-	if request.Body == http.NoBody {
-		return false
-	}
-	await := sync.OnceValue(func() error { return s.awaitConfirmation(writer, socket) })
-	request.Body = confirmedBody{request.Body, await}
 	return true
+}
+
+// callAtRequestEnd calls await at the end of the body. Without a body, it calls await now and returns its error.
+func callAtRequestEnd(request *http.Request, await func() error) error {
+	if request.Body == http.NoBody {
+		return await()
+	}
+	request.Body = confirmedBody{request.Body, sync.OnceValue(await)}
+	return nil
 }
 
 func (s *server) awaitConfirmation(writer http.ResponseWriter, socket *clientSocket) error {

@@ -75,12 +75,16 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 
 	gate, client := s.readGate, metaclient.NoRequester
+	var awaitProxy func() error
 	if request.Method != http.MethodGet && request.Method != http.MethodHead {
 		socket.requester = s.newRequester(socket, startedAt)
 		gate, client = s.writeGate, socket.requester
-		if s.requireConfirmation(writer, request, socket) {
+		if requireConfirmation(request, socket) {
 			s.proxiedUploadCount.Add(1)
 			defer s.proxiedUploadCount.Add(-1)
+			awaitProxy = func() error { return s.awaitConfirmation(writer, socket) }
+		} else if request.Header[proxyPausedHeader] != nil {
+			awaitProxy = func() error { waitForLateClose(socket); return nil }
 		}
 		if request.TLS != nil && (request.ContentLength < 0 || request.ContentLength > maxSmallUploadSize) {
 			s.sockets.chargeRecordBuffer(socket)
@@ -89,6 +93,10 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	gate.RecordArrival(s.clock.origin.Add(startedAt))
 	if socket.isOverLimit || s.admitRequest(socket, request, gate) != nil || s.isAbandoned(socket, startedAt) {
 		writeUnavailable(writer, slowDownResponse)
+		return
+	}
+	if awaitProxy != nil && callAtRequestEnd(request, awaitProxy) != nil {
+		writeUnavailable(writer, unconfirmedResponse)
 		return
 	}
 	s.handler.ServeRequest(writer, request, client)

@@ -21,6 +21,8 @@ type proxySetup struct {
 	// httpAddress is an additional listener for the load generator, which has no setting for certificates.
 	httpAddress, httpsAddress string
 	gatewayAddresses          []string
+	// pid is set by startProxyForHandlers.
+	pid int
 }
 
 // writeConfiguration copies a file of deploy/, in which each text to replace must occur.

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -128,8 +127,13 @@ func (s proxySetup) relayConnections(listener net.Listener, c client) {
 
 // formatUploadHeader returns the header of a presigned, chunked PUT of the key "key".
 func (c client) formatUploadHeader() string {
-	return fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: %s\r\nTransfer-Encoding: chunked\r\n\r\n",
-		strings.TrimPrefix(c.presignURL("PUT", "key"), c.endpoint), strings.TrimPrefix(c.endpoint, "http://"))
+	return c.formatRequestHeader("PUT", "Transfer-Encoding: chunked")
+}
+
+func (c client) formatRequestHeader(method, framingField string) string {
+	return fmt.Sprintf("%s %s HTTP/1.1\r\nHost: %s\r\n%s\r\n\r\n",
+		method, strings.TrimPrefix(c.presignURL(method, "key"), c.endpoint),
+		strings.TrimPrefix(c.endpoint, "http://"), framingField)
 }
 
 func TestNginxDropsAnUploadAbandonedDuringALinkStall(t *testing.T) {
@@ -141,21 +145,17 @@ func TestNginxDropsAnUploadAbandonedDuringALinkStall(t *testing.T) {
 	c.send("HEAD", "key", "").expectStatus(404)
 }
 
-func (s proxySetup) pauseNginx() (resume func()) {
-	text, err := os.ReadFile(filepath.Join(s.directory, "nginx.pid"))
-	require.NoError(s.t, err)
-	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
-	require.NoError(s.t, err)
-	require.NoError(s.t, unix.Kill(pid, unix.SIGSTOP))
-	require.NoError(s.t, unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED, nil))
-	return func() { require.NoError(s.t, unix.Kill(pid, unix.SIGCONT)) }
+func (s proxySetup) pauseProxy() (resume func()) {
+	require.NoError(s.t, unix.Kill(s.pid, unix.SIGSTOP))
+	require.NoError(s.t, unix.Waitid(unix.P_PID, s.pid, new(unix.Siginfo), unix.WSTOPPED, nil))
+	return func() { require.NoError(s.t, unix.Kill(s.pid, unix.SIGCONT)) }
 }
 
 func TestNginxDropsAnUploadAbandonedDuringItsPause(t *testing.T) {
 	setup, listener := startNginxForListener(t)
 	c := startEnvironment(t, 0).newClient(t, "http")
 	var resume func()
-	setup.abandonUpload(c.formatUploadHeader(), 1000, func() { resume = setup.pauseNginx() })
+	setup.abandonUpload(c.formatUploadHeader(), 1000, func() { resume = setup.pauseProxy() })
 	resume()
 	setup.relayConnections(listener, c)
 	c.send("HEAD", "key", "").expectStatus(404)
@@ -171,7 +171,7 @@ func abandonSmallHTTPSUpload(t *testing.T, setup proxySetup, listener net.Listen
 	response, err := http.ReadResponse(bufio.NewReader(connection), &http.Request{Method: http.MethodHead})
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
-	resume := setup.pauseNginx()
+	resume := setup.pauseProxy()
 	header := strings.Replace(c.formatUploadHeader(), "Transfer-Encoding: chunked", "Content-Length: 3000", 1)
 	_, err = io.WriteString(connection, header+strings.Repeat("a", 3000))
 	require.NoError(t, err)
@@ -185,6 +185,24 @@ func TestNginxDropsASmallHTTPSUploadAbandonedDuringItsPause(t *testing.T) {
 	c := startEnvironment(t, 0).newClient(t, "http")
 	abandonSmallHTTPSUpload(t, setup, listener, c)
 	c.send("HEAD", "key", "").expectStatus(404)
+}
+
+// The failed link delivers nginx's request, and its close only later.
+func TestNginxDropsAnAbandonedWriteWithoutABody(t *testing.T) {
+	setup, listener := startNginxForListener(t)
+	c := startEnvironment(t, 0).newClient(t, "http")
+	for _, method := range []string{"DELETE", "PUT"} {
+		connection, err := net.Dial("tcp", setup.httpAddress)
+		require.NoError(t, err)
+		_, err = io.WriteString(connection, c.formatRequestHeader(method, "Content-Length: 0"))
+		require.NoError(t, err)
+		setup.awaitEventLoop()
+		require.NoError(t, connection.Close())
+		setup.awaitEventLoop()
+		c.send("PUT", "key", "new").expectStatus(200)
+		setup.relayConnections(listener, c)
+		c.send("GET", "key", "").expectBody("new")
+	}
 }
 
 func TestDrainingGatewayDropsAnUploadThatNginxHeld(t *testing.T) {

@@ -51,6 +51,7 @@ func startProxyForHandlers(
 	proxy := harness.NewCommand(t, nil, program, configure(setup)...)
 	proxy.Stderr = logFile
 	require.NoError(t, proxy.Start())
+	setup.pid = proxy.Process.Pid
 	t.Cleanup(func() { _ = proxy.Wait() }) // The end of the test kills it.
 	harness.WaitUntil(t, func() error {
 		connection, err := net.Dial("tcp", setup.httpAddress)
