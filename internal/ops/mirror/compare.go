@@ -119,6 +119,14 @@ func (d *destination) compareObject(
 		!maps.Equal(normalizeHeader(header), normalizeHeader(buildHeader(object))) {
 		return difference{inContent: true}, copied, nil
 	}
+	found, copied.mayHidePublicACL, err = d.compareAttributes(ctx, target, object)
+	return found, copied, err
+}
+
+// compareAttributes compares the tags and the ACL of a copy that exists.
+func (d *destination) compareAttributes(
+	ctx context.Context, target location, object *model.Object,
+) (found difference, mayHidePublicACL bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	// A store without tags or without ACLs cannot differ in them.
@@ -126,18 +134,18 @@ func (d *destination) compareObject(
 	if err == nil {
 		found.inTags = encodeTags(tags.TagSet) != encodeTags(convertTags(object))
 	} else if getStatus(err) != http.StatusNotImplemented {
-		return found, copied, err
+		return found, false, err
 	}
 	acl, err := d.client.GetObjectAcl(ctx, &s3.GetObjectAclInput{Bucket: &target.bucket, Key: &target.key})
 	if err == nil {
 		found.inACL = object.Attributes.IsPublic != slices.ContainsFunc(acl.Grants, func(grant types.Grant) bool {
 			return grant.Grantee != nil && aws.ToString(grant.Grantee.URI) == allUsersURI
 		})
-		copied.mayHidePublicACL = !object.Attributes.IsPublic && !found.inACL
+		mayHidePublicACL = !object.Attributes.IsPublic && !found.inACL
 	} else if getStatus(err) != http.StatusNotImplemented {
-		return found, copied, err
+		return found, false, err
 	}
-	return found, copied, nil
+	return found, mayHidePublicACL, nil
 }
 
 // compareBody reads both bodies. A copy that cannot be read counts as different, because an upload repairs it.

@@ -222,9 +222,14 @@ func (d *destination) listFirstPage(ctx context.Context, input *s3.ListObjectsV2
 func (d *destination) deleteObject(ctx context.Context, target location) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	_, err := d.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &target.bucket, Key: &target.key})
+	output, err := d.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &target.bucket, Key: &target.key})
 	if isInvalidKey(err) {
 		return nil
+	}
+	if err == nil && !hasRequestID(output.ResultMetadata) {
+		if header, err := d.headObject(ctx, target); header != nil || err != nil {
+			return newUnconfirmedError("DeleteObject", err)
+		}
 	}
 	return err
 }

@@ -208,6 +208,7 @@ type multipartTransport struct {
 
 func (m *multipartTransport) RoundTrip(request *http.Request) (_ *http.Response, err error) {
 	query, writer := request.URL.Query(), httptest.NewRecorder()
+	writer.Header().Set("X-Amz-Request-Id", "1")
 	switch {
 	case query.Has("uploads"):
 	case query.Has("partNumber"):

@@ -159,6 +159,7 @@ func (s *mockSites) RoundTrip(request *http.Request) (_ *http.Response, err erro
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	response := httptest.NewRecorder()
+	response.Header().Set("X-Amz-Request-Id", "1")
 	key, isObject := strings.CutPrefix(request.URL.Path, "/photos/")
 	content, exists := s.destination[key]
 	switch {

@@ -172,13 +172,13 @@ func (d *destination) uploadContent(ctx context.Context, target location, conten
 	header := buildUploadHeader(object)
 	header.Set("Content-Md5", base64.StdEncoding.EncodeToString(object.MD5[:]))
 	return content.streamRange(ctx, 0, object.Size, func(ctx context.Context, body io.Reader) error {
-		return d.sendPut(ctx, target, header, body, object.Size)
+		return d.sendPut(ctx, target, header, body, object)
 	})
 }
 
 // sendPut uses only the SDK's signer, because its client would take most of the CPU time of a small object.
 func (d *destination) sendPut(
-	ctx context.Context, target location, header http.Header, body io.Reader, size int64,
+	ctx context.Context, target location, header http.Header, body io.Reader, object *model.Object,
 ) error {
 	const unsignedPayload, maxErrorSize = "UNSIGNED-PAYLOAD", 1 << 10
 	request, err := http.NewRequestWithContext(ctx, http.MethodPut,
@@ -187,7 +187,7 @@ func (d *destination) sendPut(
 		return err
 	}
 	header.Set("X-Amz-Content-Sha256", unsignedPayload)
-	request.Header, request.ContentLength = header, size
+	request.Header, request.ContentLength = header, object.Size
 	credentials := aws.Credentials{AccessKeyID: d.AccessKeyID, SecretAccessKey: d.SecretAccessKey}
 	if err := d.signer.SignHTTP(ctx, credentials, request, unsignedPayload, "s3", d.Region, time.Now()); err != nil {
 		return err
@@ -198,7 +198,7 @@ func (d *destination) sendPut(
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
-		return nil
+		return d.confirmUpload(ctx, target, object, response)
 	}
 	var document struct{ Code, Message string }
 	_ = xml.NewDecoder(io.LimitReader(response.Body, maxErrorSize)).Decode(&document) // A proxy may send no XML.
@@ -294,7 +294,11 @@ func (d *destination) updateObject(ctx context.Context, target location, object 
 		if object.Attributes.IsPublic {
 			acl = types.ObjectCannedACLPublicRead
 		}
-		_, err := d.client.PutObjectAcl(ctx, &s3.PutObjectAclInput{Bucket: &target.bucket, Key: &target.key, ACL: acl})
+		output, err := d.client.PutObjectAcl(ctx,
+			&s3.PutObjectAclInput{Bucket: &target.bucket, Key: &target.key, ACL: acl})
+		if err == nil && !hasRequestID(output.ResultMetadata) {
+			err = d.confirmUpdate(ctx, target, object, difference{inACL: true})
+		}
 		// MinIO reports every object as private, and has no other ACL.
 		if isUnsupported := object.Attributes.IsPublic && getStatus(err) == http.StatusNotImplemented; err != nil &&
 			!isUnsupported {
@@ -304,8 +308,11 @@ func (d *destination) updateObject(ctx context.Context, target location, object 
 	if !found.inTags {
 		return nil
 	}
-	_, err := d.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{
+	output, err := d.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{
 		Bucket: &target.bucket, Key: &target.key, Tagging: &types.Tagging{TagSet: convertTags(object)},
 	})
+	if err == nil && !hasRequestID(output.ResultMetadata) {
+		return d.confirmUpdate(ctx, target, object, difference{inTags: true})
+	}
 	return err
 }

@@ -27,7 +27,7 @@ func (m *mirror) guardWrites(ctx context.Context, bucket string, initial state) 
 	})
 }
 
-// guardedClient sends every request to the destination, and enforces guardWrites.
+// guardedClient sends every request to the destination, and enforces guardWrites and checkResponse.
 type guardedClient struct{ client *http.Client }
 
 func (c guardedClient) Do(request *http.Request) (*http.Response, error) {
@@ -42,5 +42,12 @@ func (c guardedClient) Do(request *http.Request) (*http.Response, error) {
 			return nil, err
 		}
 	}
-	return c.client.Do(request)
+	response, err := c.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkResponse(request, response); err != nil {
+		return nil, errors.Join(err, response.Body.Close())
+	}
+	return response, nil
 }
