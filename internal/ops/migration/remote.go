@@ -6,15 +6,20 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
+
+// readTimeout bounds the wait for the next byte of a response. The SDK has no default for S3.
+var readTimeout = time.Minute
 
 // RcloneConfig is the output of `rclone config dump`: the options of each remote.
 type RcloneConfig map[string]map[string]string
@@ -37,7 +42,10 @@ func OpenRemote(ctx context.Context, remotes RcloneConfig, path string) (*Remote
 	if prefix != "" {
 		prefix += "/"
 	}
-	loaders := []func(*config.LoadOptions) error{config.WithRegion(cmp.Or(options["region"], "us-east-1"))}
+	loaders := []func(*config.LoadOptions) error{
+		config.WithRegion(cmp.Or(options["region"], "us-east-1")),
+		config.WithHTTPClient(awshttp.NewBuildableClient().WithReadTimeout(readTimeout)),
+	}
 	if keyID := options["access_key_id"]; keyID != "" {
 		loaders = append(loaders, config.WithCredentialsProvider(
 			credentials.NewStaticCredentialsProvider(keyID, options["secret_access_key"], options["session_token"])))
