@@ -32,3 +32,20 @@ func TestUnicodeSpacesAndLongTagsAreMirrored(t *testing.T) {
 	s.startMirror("photos")
 	s.requireConvergence("photos")
 }
+
+func TestUnusualContentHeadersAreMirrored(t *testing.T) {
+	s, _ := startSites(t, smallCluster)
+	bucket := s.source.CreateVersionedBucket("photos")
+	bucket.PutRandomObject("original", 10)
+	for _, input := range []s3.CopyObjectInput{
+		{Key: new("largest"), ContentDisposition: new(strings.Repeat("x", 6<<10))},
+		{Key: new("encoding"), ContentEncoding: new("my-aws-chunked")},
+	} {
+		input.Bucket, input.CopySource = &bucket.Name, new(bucket.Name+"/original")
+		input.MetadataDirective = types.MetadataDirectiveReplace
+		_, err := bucket.Client.CopyObject(t.Context(), &input)
+		require.NoError(t, err)
+	}
+	s.startMirror("photos")
+	s.requireConvergence("photos")
+}

@@ -9,12 +9,14 @@ import (
 	"photostore/internal/base/headertext"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/sigv4"
 )
 
 const (
 	// maxMetadataSize bounds the names and values of the user metadata, as in S3.
 	maxMetadataSize = 2 << 10
-	// maxContentHeadersSize bounds the values of the content headers together.
+	// maxContentHeadersSize bounds the values of the content headers together. The default Content-Type is
+	// exempt, because a download adds it and a copying client sends it back.
 	maxContentHeadersSize = 6 << 10
 )
 
@@ -67,7 +69,7 @@ func parseStoredHeaders(header http.Header) ([]model.Pair, error) {
 		}
 		if isMetadata {
 			metadataSize += len(metadataName) + measureMetadataValue(value)
-		} else {
+		} else if name != "Content-Type" || value != model.DefaultContentType {
 			contentHeadersSize += len(value)
 		}
 		if isMetadata || value != "" {
@@ -111,9 +113,7 @@ func validateHeader(name, value string) error {
 
 // removeChunkedEncoding drops aws-chunked, which describes the request and not the object.
 func removeChunkedEncoding(encodings string) string {
-	kept := slices.DeleteFunc(strings.Split(encodings, ","), func(encoding string) bool {
-		return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
-	})
+	kept := slices.DeleteFunc(strings.Split(encodings, ","), sigv4.IsChunkedEncoding)
 	return strings.TrimSpace(strings.Join(kept, ","))
 }
 

@@ -104,8 +104,13 @@ func announcesChunks(request *http.Request) bool {
 	}
 	return request.ContentLength != 0 &&
 		slices.ContainsFunc(request.Header["Content-Encoding"], func(encodings string) bool {
-			return strings.Contains(strings.ToLower(encodings), "aws-chunked")
+			return slices.ContainsFunc(strings.Split(encodings, ","), IsChunkedEncoding)
 		})
+}
+
+// IsChunkedEncoding reports whether one element of a Content-Encoding list is aws-chunked.
+func IsChunkedEncoding(encoding string) bool {
+	return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
 }
 
 // GetTrailer returns the value of the trailer TrailerName, after Read has returned io.EOF.

@@ -75,6 +75,7 @@ func (f *Form) readFields() (fileName string, err error) {
 		} else if err != nil {
 			return "", err
 		}
+		escapeFinalBackslash(part)
 		name := strings.ToLower(part.FormName())
 		if name == "file" {
 			f.file, fileName = part, part.FileName()
@@ -91,6 +92,17 @@ func (f *Form) readFields() (fileName string, err error) {
 			f.templates[name] = previous + "," + string(value)
 		case previous != string(value):
 			return "", errors.New("it has two values for the field " + name)
+		}
+	}
+}
+
+// escapeFinalBackslash repairs the Content-Disposition of a file name that ends in a backslash. A browser does
+// not escape it, so the parser would take the closing quotation mark for text.
+func escapeFinalBackslash(part *multipart.Part) {
+	disposition := part.Header.Get("Content-Disposition")
+	if start, hasBackslash := strings.CutSuffix(disposition, `\"`); hasBackslash {
+		if _, _, err := mime.ParseMediaType(disposition); err != nil {
+			part.Header.Set("Content-Disposition", start+`\\"`)
 		}
 	}
 }
@@ -163,6 +175,7 @@ func (f *Form) discardRest() (err error) {
 		var part *multipart.Part
 		part, err = f.parts.NextRawPart()
 		if err == nil && f.CheckLateField != nil {
+			escapeFinalBackslash(part)
 			err = f.CheckLateField(part.FormName())
 		}
 	}

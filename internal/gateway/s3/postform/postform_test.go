@@ -129,3 +129,13 @@ func FuzzStrictJSONIsUnchanged(f *testing.F) {
 		}
 	})
 }
+
+func TestFileNameMayEndInABackslash(t *testing.T) {
+	form := buildForm(testPolicy, buildField("key", "up/1${filename}")+buildField("content-type", "image/png"), "hello")
+	for fileName, expectedKey := range map[string]string{`cat\`: "up/1", `cat\\`: "up/1", `cat\"`: `up/1cat"`} {
+		key, content, err := submitForm(strings.Replace(form, "cat.jpg", fileName, 1))
+		require.NoError(t, err, fileName)
+		require.Equal(t, expectedKey, key)
+		require.Equal(t, "hello", string(content))
+	}
+}
