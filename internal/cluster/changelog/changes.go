@@ -16,6 +16,8 @@ type ChangedKey struct {
 	BatchTime int64
 	// ChangesACL means that the command sets the ACL of an existing version.
 	ChangesACL bool
+	// MayAddPrivateVersion means that the command stores a version that is not known to be public.
+	MayAddPrivateVersion bool
 }
 
 // ListChangedKeys returns the keys whose versions entries may have changed, in log order. A key can occur
@@ -32,9 +34,12 @@ func ListChangedKeys(entries []wire.LogEntry) (keys []ChangedKey) {
 			if key, hasKey := command.GetObjectKey(); hasKey {
 				isPlainDelete := command.DeleteObject != nil && command.DeleteObject.Version == model.LatestVersion
 				changesACL := command.UpdateObject != nil && command.UpdateObject.IsPublic != nil
-				keys = append(keys, ChangedKey{key, isPlainDelete, batch.Time, changesACL})
+				mayAddPrivateVersion := command.PutObject != nil && !command.PutObject.Object.Attributes.IsPublic ||
+					command.CompleteUpload != nil || command.RewriteObject != nil || command.LinkVersion != nil
+				keys = append(keys, ChangedKey{key, isPlainDelete, batch.Time, changesACL, mayAddPrivateVersion})
 			} else if command.Maintenance != nil && command.Maintenance.ExpireVersion != nil {
-				keys = append(keys, ChangedKey{command.Maintenance.ExpireVersion.Target, false, batch.Time, false})
+				keys = append(keys,
+					ChangedKey{ObjectKey: command.Maintenance.ExpireVersion.Target, BatchTime: batch.Time})
 			}
 		}
 	}

@@ -196,9 +196,11 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, getRequestT
 			}
 		}
 		earliestTimes, changesACL := map[objectName]int64{}, map[objectName]bool{}
+		mayRevokeAccess := map[objectName]bool{}
 		for _, changed := range changedKeys {
 			name := objectName{Bucket: namesByID[changed.Bucket], Key: changed.Key}
 			changesACL[name] = changesACL[name] || changed.ChangesACL
+			mayRevokeAccess[name] = mayRevokeAccess[name] || changed.MayAddPrivateVersion
 			if earliest, isKnown := earliestTimes[name]; !isKnown || changed.BatchTime < earliest {
 				earliestTimes[name] = changed.BatchTime
 			}
@@ -210,7 +212,7 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, getRequestT
 				isAdded[name] = true
 				u.addTask(laneChanges, 0, task{
 					Name: name, ChangedAfter: s.FollowedAt, OverwrittenAfter: earliestTimes[name],
-					ChangesACL: changesACL[name],
+					ChangesACL: changesACL[name], MayRevokeAccess: mayRevokeAccess[name],
 				})
 			}
 			mayHaveReturned[name] = mayHaveReturned[name] || !changed.IsPlainDelete

@@ -94,6 +94,8 @@ type task struct {
 	OverwrittenAfter int64 `cbor:"9,keyasint,omitempty"`
 	// ChangesACL means that the task is for a command that sets an ACL.
 	ChangesACL bool `cbor:"10,keyasint,omitempty"`
+	// MayRevokeAccess means that the task may be for a private version that has replaced a public one.
+	MayRevokeAccess bool `cbor:"11,keyasint,omitempty"`
 }
 
 // storedTask is a task that the queue has handed out.

@@ -73,6 +73,10 @@ type keySync struct {
 	reliesOnETag bool
 	// changesACL is task.ChangesACL of any task.
 	changesACL bool
+	// mayRevokeAccess is task.MayRevokeAccess of any task.
+	mayRevokeAccess bool
+	// hasScanTask means that one of the tasks is from laneScan.
+	hasScanTask bool
 	// mayKeepHiddenACL means that the last attempt has skipped resetACL, or ignored a refusal in it.
 	mayKeepHiddenACL bool
 	// existsAtSource is the result of the last attempt's lookup.
@@ -104,6 +108,8 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 			s.mayBeEqual = s.mayBeEqual || (loaded.lane != laneChanges && !loaded.IsFirstCopy) ||
 				loaded.wasInterrupted
 			s.changesACL = s.changesACL || loaded.ChangesACL || loaded.lane == laneHeld
+			s.mayRevokeAccess = s.mayRevokeAccess || loaded.MayRevokeAccess
+			s.hasScanTask = s.hasScanTask || loaded.lane == laneScan
 			s.ifAbsent = s.ifAbsent && loaded.IfAbsent
 			s.overwrittenAfter = min(s.overwrittenAfter, loaded.OverwrittenAfter)
 		}
@@ -160,9 +166,12 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 		retry := task{
 			Name: s.name, FailureCount: failureCount + 1, MayHaveLateWrite: s.mayHaveLateWrite,
 			FirstDelayedAt: s.firstDelayedAt, OverwrittenAfter: s.overwrittenAfter, ChangesACL: s.changesACL,
-			ChangedAfter: s.retryChangedAfter,
+			ChangedAfter: s.retryChangedAfter, MayRevokeAccess: s.mayRevokeAccess,
 		}
 		u.addTask(laneRetries, min(retryDelayStep*time.Duration(retry.FailureCount), maxLaneRetryDelay), retry)
+		if result == outcomeDeletionDelayed && s.delayedAt == 0 { // A refused ACL must not prevent the deletion.
+			u.delayDeletion(task{Name: s.name, IfAbsent: true, FirstDelayedAt: s.firstDelayedAt}, 0)
+		}
 	case result == outcomeHeld || result == outcomeHeldAgain:
 		u.setRow(s.name.encodeRowKey(rowHeld), true)
 		u.setRow(s.name.encodeRowKey(rowHeldAction), s.heldAction)
@@ -310,8 +319,10 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 	case isHolding:
 		// The operator must see the deletion in HeldKeysFile. Its delay starts when the hold ends.
 	case s.DeleteDelay > 0:
-		if isDue, err := s.checkDeletionDue(ctx, resolution.State); err != nil || !isDue {
-			return outcomeDeletionDelayed, err
+		if isDue, err := s.checkDeletionDue(ctx, resolution.State); err != nil {
+			return 0, err
+		} else if !isDue {
+			return outcomeDeletionDelayed, s.restrictDelayedCopy(ctx, stored)
 		}
 	}
 	result, err := s.syncDeletion(ctx, isHolding)

@@ -1,0 +1,75 @@
+package mirror
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexcmd"
+)
+
+func TestDelayedCopyIsPrivateIfItsObjectMayHaveBeen(t *testing.T) {
+	for name, expectsPublic := range map[string]bool{
+		"plain delete": true, "tags": true, "later scan": true, "refused ACL": true,
+		"ACL": false, "overwrite": false, "ignored ACLs": false,
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { testDelayedCopyACL(t, name, expectsPublic) })
+		})
+	}
+}
+
+func testDelayedCopyACL(t *testing.T, scenario string, expectsPublic bool) {
+	const deleteDelay = 4 * logReadDuration
+	s, m, stop := startMockMirror(t, deleteDelay)
+	defer stop()
+	s.changeAndWait("photo", "content")
+	synctest.Wait() // One page of the log must have all of the following changes.
+	isPublic := true
+	s.runLocked(func() {
+		s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+			switch query := request.URL.Query(); {
+			case query.Has("list-type"):
+				fmt.Fprint(writer, "<ListBucketResult><Contents><Key>photo</Key></Contents></ListBucketResult>")
+			case !query.Has("acl"):
+				return false
+			case request.Method == http.MethodPut && scenario == "refused ACL":
+				writer.WriteHeader(http.StatusForbidden)
+			case request.Method == http.MethodPut:
+				isPublic = request.Header.Get("X-Amz-Acl") != "private"
+			case isPublic:
+				fmt.Fprint(writer, "<AccessControlPolicy><AccessControlList><Grant><Grantee><URI>", allUsersURI,
+					"</URI></Grantee></Grant></AccessControlList></AccessControlPolicy>")
+			}
+			return true
+		}
+		change := &indexcmd.UpdateObject{Target: indexcmd.ObjectKey{Bucket: mockSourceBucket.ID, Key: "photo"}}
+		if scenario == "ACL" || scenario == "refused ACL" {
+			change.IsPublic = new(false)
+		}
+		if change.IsPublic != nil || scenario == "tags" {
+			s.appendCommand(indexcmd.Command{UpdateObject: change})
+		}
+	})
+	if scenario == "overwrite" {
+		s.changeSource("photo", "private content")
+	}
+	s.changeAndWait("photo", "")
+	require.NoError(t, m.queue.updateState(func(edited *state, u *update) {
+		edited.recordACLSetting(u, "photos", scenario == "ignored ACLs")
+		if scenario == "later scan" {
+			edited.restartScan(u, "photos", edited.FollowedAt)
+		}
+	}))
+	time.Sleep(time.Minute)
+	s.runLocked(func() {
+		require.Equal(t, expectsPublic, isPublic)
+		require.Equal(t, "content", s.destination["photo"])
+	})
+	time.Sleep(deleteDelay)
+	s.runLocked(func() { require.Empty(t, s.destination) })
+}
