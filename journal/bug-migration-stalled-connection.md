@@ -14,6 +14,8 @@ The SDK sets no read timeout for S3.
 
 A connection fails after a minute without a byte. The SDK makes three attempts at a request without a response, and the command then exits with 2. A slow download that progresses is not affected.
 
+With the timeout alone it took nine minutes, because the other listing and a HeadBucket followed the failed one. A failed listing now ends the check.
+
 ## Test
 
 `TestStalledResponseTimesOut` in `internal/ops/migration`.

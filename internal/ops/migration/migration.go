@@ -82,14 +82,20 @@ func Check(ctx context.Context, options Options) (_ Report, err error) {
 func (c *checker) walkKeys(ctx context.Context, visit func(source, target *entry)) error {
 	sources, targets := c.Source.openListing(), c.Target.openListing()
 	for ctx.Err() == nil {
-		source, sourceErr := sources.peekEntry(ctx)
-		target, targetErr := targets.peekEntry(ctx)
-		if err := cmp.Or(sourceErr, targetErr); err != nil || (source == nil && target == nil) {
+		source, err := sources.peekEntry(ctx)
+		if err != nil {
+			return err
+		}
+		target, err := targets.peekEntry(ctx)
+		if err != nil {
+			return err
+		}
+		if source == nil && target == nil {
 			isComplete := c.UnlistedKeys != nil || sources.hasEveryKey(ctx) && targets.hasEveryKey(ctx)
 			c.mutex.Lock()
 			c.report.MayOmitKeys = !isComplete
 			c.mutex.Unlock()
-			return err
+			return nil
 		}
 		if source != nil && target != nil && source.key < target.key {
 			target = nil
