@@ -26,7 +26,10 @@ func (c *Client) checkFirstState(state *indexquery.State) error {
 	if err := c.checkNotSuperseded(state); err != nil {
 		return err
 	}
-	_, err := c.probeSeeds(context.Background(), state)
+	reports, _, err := c.probeSeeds(context.Background(), state)
+	if err == nil {
+		err = c.checkMemberList(state, reports)
+	}
 	// A concurrent read may have set the cluster meanwhile.
 	known := indexquery.State{Cluster: c.GetState().Cluster}
 	return cmp.Or(err, checkSuccession(&known, state))
@@ -39,6 +42,22 @@ func (c *Client) checkNotSuperseded(state *indexquery.State) error {
 		if report.Supersedes(state.Witness.Group, state.Cluster, state.Lineage) {
 			return model.Errorf(model.CodeWrongCluster,
 				"a restore on %s has replaced the metadata group of %v; stop the members that were not restored",
+				report.Address, state.Members)
+		}
+	}
+	return nil
+}
+
+// checkMemberList returns an error if one of reports is of another leader of the group of state, with a newer member
+// list. The state is then that of removed members on old disks, and its witness would fence the current members.
+func (c *Client) checkMemberList(state *indexquery.State, reports []wire.MemberReport) error {
+	for _, report := range reports {
+		if report.Group != state.Witness.Group || !report.IsLeader {
+			continue
+		}
+		leader := c.requestReports(context.Background(), []string{state.Leader}, seedProbeTimeout)[0]
+		if report.MembershipIndex > leader.MembershipIndex {
+			return model.Errorf(model.CodeUnavailable, "%s leads the metadata group with a newer member list than %v",
 				report.Address, state.Members)
 		}
 	}
@@ -69,7 +88,7 @@ func (c *Client) watchSeeds(ctx context.Context) {
 		if state.Cluster == 0 {
 			continue
 		}
-		undecidedCount, err := c.probeSeeds(ctx, state)
+		_, undecidedCount, err := c.probeSeeds(ctx, state)
 		if err != nil {
 			c.groupConflict.Store(&groupConflict{state.Cluster, state.Lineage, err})
 		}
@@ -79,13 +98,16 @@ func (c *Client) watchSeeds(ctx context.Context) {
 	}
 }
 
-// probeSeeds returns the number of entries of Config.Addresses that are silent or empty, and no members of the
-// group of state. It fails if one belongs to another group, unless that is a fenced predecessor.
-func (c *Client) probeSeeds(ctx context.Context, state *indexquery.State) (undecidedCount int, _ error) {
+// probeSeeds probes the entries of Config.Addresses that are no members of the group of state, and counts the
+// silent or empty ones. It fails if one belongs to another group, unless that is a fenced predecessor.
+func (c *Client) probeSeeds(
+	ctx context.Context, state *indexquery.State,
+) (reports []wire.MemberReport, undecidedCount int, _ error) {
 	seeds := slices.DeleteFunc(slices.Clone(c.router.seeds),
 		func(seed string) bool { return slices.Contains(state.Members, seed) })
 	var conflicts error
-	for index, report := range c.requestReports(ctx, seeds, seedProbeTimeout) {
+	reports = c.requestReports(ctx, seeds, seedProbeTimeout)
+	for index, report := range reports {
 		isPredecessor := report.Fence.IsSuperseded && report.Cluster == state.Cluster && report.Lineage < state.Lineage
 		if report.Group == 0 || isPredecessor {
 			undecidedCount++
@@ -93,7 +115,7 @@ func (c *Client) probeSeeds(ctx context.Context, state *indexquery.State) (undec
 			conflicts = errors.Join(conflicts, newTwoGroupsError(seeds[index], state.Members))
 		}
 	}
-	return undecidedCount, conflicts
+	return reports, undecidedCount, conflicts
 }
 
 // CheckAddresses returns an error if the entries of Config.Addresses belong to two groups. It needs no leader, and

@@ -130,3 +130,23 @@ func TestGroupIsRefusedIfItsMemberHasANewerLineage(t *testing.T) {
 		return model.CodeOf(err) == model.CodeWrongCluster
 	}, requestTimeout, memberProbeTimeout)
 }
+
+func TestFirstStateComesFromTheLeaderWithTheNewerMemberList(t *testing.T) {
+	t.Parallel()
+	credentials := rpctest.NewCredentials(t)
+	startLeader := func(membershipIndex uint64) *indexquery.State {
+		_, address := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
+			wire.MethodRaftProbe.Handle(server, func(context.Context, *wire.MemberReport) (*wire.MemberReport, error) {
+				return &wire.MemberReport{Group: 1, IsLeader: true, MembershipIndex: membershipIndex}, nil
+			})
+		})
+		return &indexquery.State{
+			Cluster: 1, Witness: model.Witness{Group: 1}, Leader: address, Members: []string{address},
+		}
+	}
+	rolledBack, current := startLeader(1), startLeader(20)
+	client := New(Config{Addresses: []string{rolledBack.Leader, current.Leader}, Credentials: credentials})
+	defer client.Close()
+	require.ErrorContains(t, client.checkFirstState(rolledBack), "newer member list")
+	require.NoError(t, client.checkFirstState(current))
+}
