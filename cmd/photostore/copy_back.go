@@ -79,7 +79,7 @@ func (c *copyBackCommand) Run(ctx context.Context) error {
 func runCopyBack(
 	ctx context.Context, client *metaclient.Client, options salvage.CopyBackOptions, listing io.Writer,
 ) (*salvage.CopyBackReport, error) {
-	if err := waitForFormat3(ctx, client); err != nil {
+	if err := waitForFormat(ctx, client, model.NewestFormat); err != nil {
 		return nil, err
 	}
 	options.IsPublicByPolicy = isPublicByPolicy

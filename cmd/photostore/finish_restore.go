@@ -86,7 +86,7 @@ func (c *finishRestoreCommand) runSteps(
 	ctx context.Context, client *metaclient.Client, status *statusapi.Status, output, listing io.Writer,
 	report *finishRestoreReport,
 ) (err error) {
-	if err := waitForFormat3(ctx, client); err != nil {
+	if err := waitForFormat(ctx, client, model.NewestFormat); err != nil {
 		return err
 	}
 	if report.Salvage, err = c.salvageUploads(ctx, client, output); err != nil {

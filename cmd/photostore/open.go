@@ -31,7 +31,7 @@ func (c *openCommand) Run(ctx context.Context) error {
 		if !slices.ContainsFunc(result.AccessKeys, func(key model.AccessKey) bool { return key.ID == c.Key }) {
 			return fmt.Errorf("--key is %q, expected an ID from `photostore key list`", c.Key)
 		}
-		if err := waitForFormat3(ctx, client); err != nil {
+		if err := waitForFormat(ctx, client, model.Format3); err != nil {
 			return err
 		}
 		update = &indexcmd.UpdateSettings{AdmittedAccessKey: &c.Key}
@@ -47,13 +47,14 @@ func (c *openCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// waitForFormat3 waits until the leader has upgraded an index that comes from an older backup.
-func waitForFormat3(ctx context.Context, client *metaclient.Client) error {
+// waitForFormat waits until the leader has upgraded an index that comes from an older backup to minFormat.
+func waitForFormat(ctx context.Context, client *metaclient.Client, minFormat model.Format) error {
 	return waitWithProgress(ctx, func() (indexquery.State, error) { return client.RefreshState(ctx) },
 		func(state indexquery.State) (string, bool, error) {
 			return fmt.Sprintf("the index has format %d; the leader raises it 10 s after every process runs this "+
-				"release and every node that is down has started, retired or become dead", state.Format,
-			), state.Format >= model.Format3, nil
+				"release, every metadata node is up and, unless a restore is unfinished, every data node that is "+
+				"down has started, retired or become dead", state.Format,
+			), state.Format >= minFormat, nil
 		})
 }
 

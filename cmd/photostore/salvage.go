@@ -57,6 +57,9 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 	}
 	var writer salvage.Writer
 	if !c.DryRun {
+		if err := waitForSalvageFormat(ctx, client); err != nil {
+			return err
+		}
 		writer = newObjectStore(client)
 	}
 	report, err := c.runSalvage(ctx, client, writer)
@@ -73,6 +76,15 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 		return errors.New("the salvage is incomplete; remove the causes above, and run it again")
 	}
 	return err
+}
+
+// waitForSalvageFormat waits until the copy of an empty object gets a blob, without which the next restore loses it.
+// Format 1 needs no wait: the disks have no empty object of that format, and salvage.Run refuses later uploads.
+func waitForSalvageFormat(ctx context.Context, client *metaclient.Client) error {
+	if state, err := client.RefreshState(ctx); err != nil || state.Format < model.Format2 {
+		return err
+	}
+	return waitForFormat(ctx, client, model.NewestFormat)
 }
 
 func writeSalvageReport(output io.Writer, report *salvage.Report) {

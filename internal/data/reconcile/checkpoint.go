@@ -79,7 +79,19 @@ func (r *Reconciler) JoinCluster(state indexquery.State, partitionCount int) err
 	}
 	joined.ClusterID, joined.PartitionCount = state.Cluster, partitionCount
 	joined.Lineage, joined.HighestIndex, joined.Witness = state.Lineage, state.Index, state.Witness
+	joined.Numbering.Lineage = state.Lineage
 	return r.storeCheckpoint(joined)
+}
+
+// inferNeedsSalvage completes a loaded checkpoint whose lineage began under release 0.1.0 or 0.2.0, which stored
+// neither NeedsSalvage, EarlierLineageEnd nor Numbering. SweptFloor is zero until the disk has collected in its
+// lineage. The index cannot decide this, because the restore may have been finished while the disk was down.
+func (r *Reconciler) inferNeedsSalvage() {
+	saved := &r.savedCheckpoint
+	if saved.Numbering.Lineage < saved.Lineage && saved.EarlierLineageEnd == 0 && saved.SweptFloor == 0 &&
+		r.Store.GetUsage().Blobs > 0 {
+		saved.NeedsSalvage, saved.EarlierLineageEnd = true, r.findGenerationEnd()
+	}
 }
 
 // ReportSalvage records that this disk holds no unsalvaged upload that the index of lineage lacks.

@@ -156,6 +156,7 @@ func New(config Config) (*Reconciler, error) {
 	if err := config.Store.DecodeIdentity(&r.savedCheckpoint); err != nil {
 		return nil, fmt.Errorf("decode the reconcile checkpoint: %w", err)
 	}
+	r.inferNeedsSalvage()
 	r.jobs, r.progress.CopiedBytes = r.listJobs(), r.savedCheckpoint.CopiedBytes
 	return r, nil
 }

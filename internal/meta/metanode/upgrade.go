@@ -43,7 +43,8 @@ func (n *leaderTerm) runFormatUpgrade(ctx context.Context) {
 		}
 		since := checkedAt
 		quietCount, checkedAt = quietCount+1, time.Now()
-		obstacle := findUpgradeObstacle(n.server.GetLastOutdatedCall(), since, n.group.ListMembers(), n.index.GetMap())
+		obstacle := findUpgradeObstacle(n.server.GetLastOutdatedCall(), since, n.group.ListMembers(), n.index.GetMap(),
+			n.index.GetSettings().NeedsSalvage(n.index.GetState().Lineage))
 		if obstacle == nil && quietCount >= quietUpgradeChecks {
 			obstacle = n.raiseFormat(ctx)
 		}
@@ -72,8 +73,12 @@ func (n *leaderTerm) raiseFormat(ctx context.Context) error {
 }
 
 // findUpgradeObstacle returns why a process of an older release may still be in use, or nil.
+//
+// While isRestoring, a data node that is down is no obstacle. It may have been removed after the backup, and its
+// retirement can wait for the end of the restore, which waits for the format.
 func findUpgradeObstacle(
 	outdated rpc.OutdatedCall, since time.Time, members []statusapi.MetaNodeStatus, placementMap *ring.Map,
+	isRestoring bool,
 ) error {
 	if !outdated.Time.Before(since) {
 		return fmt.Errorf("a process of an older release called from %s", outdated.Peer)
@@ -84,7 +89,7 @@ func findUpgradeObstacle(
 		}
 	}
 	for node := range placementMap.Nodes() {
-		if node.Health.IsDown && !node.Health.IsDead && node.State != ring.NodeRetired {
+		if !isRestoring && node.Health.IsDown && !node.Health.IsDead && node.State != ring.NodeRetired {
 			return fmt.Errorf("data node %s is down", node.Name)
 		}
 	}

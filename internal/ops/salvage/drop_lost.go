@@ -58,19 +58,31 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 				return err
 			}
 		}
+		var emptyVersions []fsck.LostVersion
+		isKept := func(version fsck.LostVersion) bool {
+			return isRestoring && mayHaveReleasedCompletion(version.Object, result.Settings, state.Format)
+		}
 		for _, version := range losses.Versions {
-			report.VersionCount++
 			report.RemainingBlobCount += int64(len(version.Object.Blobs))
+			if isKept(version) {
+				emptyVersions = append(emptyVersions, version)
+				continue
+			}
+			report.VersionCount++
 			if err := options.OnVersion(version); err != nil {
 				return err
 			}
 		}
+		losses.Versions = slices.DeleteFunc(losses.Versions, isKept)
 		report.RemainingBlobCount -= int64(len(losses.Blobs))
 		for _, upload := range losses.Uploads {
 			lostUploads[upload] = true
 		}
 		if options.IsDryRun {
 			return nil
+		}
+		if err := unlinkCompletions(ctx, buckets, emptyVersions); err != nil {
+			return err
 		}
 		return dropVersions(ctx, buckets, losses)
 	})

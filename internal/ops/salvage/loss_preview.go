@@ -49,6 +49,12 @@ func (f *RepairFinder) Close() error {
 func (f *RepairFinder) FindRepair(
 	ctx context.Context, lost fsck.LostVersion, unansweredNodes []*ring.Node,
 ) (repair Repair, err error) {
+	if lost.Object.Size == 0 {
+		result, state, err := indexread.RunQuery(ctx, f.Restored, indexquery.Query{Settings: true})
+		if err != nil || mayHaveReleasedCompletion(lost.Object, result.Settings, state.Format) {
+			return Repair{IsFound: err == nil}, err
+		}
+	}
 	if f.salvager == nil {
 		if err := f.searchDisks(ctx, unansweredNodes); err != nil {
 			return repair, err

@@ -1,0 +1,23 @@
+# After an upgrade during a restore of 0.2.0, late disks erased uploads
+
+**Found by** the independent test of the operator's tools.
+
+## How it showed
+
+Release 0.2.0 restored a backup, and the cluster was upgraded. Three of six disks missed `finish-restore --force`. When they returned, they
+collected the 8 or 9 of 200 acknowledged uploads that only they held.
+
+## Cause
+
+A disk set `NeedsSalvage` only when its lineage changed. These disks had entered the lineage under a release that lacks the flag.
+
+## Fix
+
+A node sets the flag when it loads a checkpoint of such a release that has a restored lineage, blobs, and no completed sweep in that lineage.
+Taking the flag from the index's settings was rejected: a disk that is down from before its upgrade until after `finish-restore` never sees them.
+
+**Cost:** a disk that is upgraded after a finished restore, but before its first sweep in that lineage, asks for a `finish-restore` that it does not need.
+
+## Test
+
+`TestDiskThatEnteredItsLineageUnderAnOldReleaseNeedsSalvage` in `internal/data/reconcile`.

@@ -1,0 +1,94 @@
+package upgrade
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/test/harness"
+)
+
+// startClusterOfFormat is startOldCluster for the release of format. The test becomes parallel.
+func startClusterOfFormat(t *testing.T, format model.Format) (cluster *harness.Cluster, oldBinary string) {
+	old := releases[format-model.Format1]
+	if oldBinary = os.Getenv(old.binaryVariable); oldBinary == "" {
+		t.Skip("set " + old.binaryVariable + " to the binary of release " + old.name)
+	}
+	t.Parallel()
+	return startOldCluster(t, oldBinary), oldBinary
+}
+
+// restartWithEmptyMembers stops every node, and starts the members on empty directories.
+func restartWithEmptyMembers(cluster *harness.Cluster) {
+	cluster.KillAll()
+	for _, name := range cluster.ListNames(harness.RoleMeta) {
+		cluster.Wipe(name)
+		cluster.Start(name)
+	}
+}
+
+func putEmptyMultipartObject(t *testing.T, bucket *harness.Bucket, key string) (etag string) {
+	upload, err := bucket.Client.CreateMultipartUpload(t.Context(),
+		&s3.CreateMultipartUploadInput{Bucket: &bucket.Name, Key: &key})
+	require.NoError(t, err)
+	part, err := bucket.Client.UploadPart(t.Context(),
+		&s3.UploadPartInput{Bucket: &bucket.Name, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(1))})
+	require.NoError(t, err)
+	completed, err := bucket.Client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+		Bucket: &bucket.Name, Key: &key, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{
+			Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}},
+		},
+	})
+	require.NoError(t, err)
+	return *completed.ETag
+}
+
+func TestRestoreKeepsAnEmptyMultipartObjectThatAnOldReleaseReencrypted(t *testing.T) {
+	cluster, _ := startClusterOfFormat(t, model.Format3)
+	photos, backup := cluster.CreateBucket("photos"), filepath.Join(t.TempDir(), "backup")
+	etag := putEmptyMultipartObject(t, photos, "empty")
+	cluster.Run("data-key", "rotate")
+	cluster.Run("backup", backup)
+	cluster.Run("data-key", "reencrypt")
+	cluster.WaitForGracePeriods(1)
+	cluster.WaitForCollection(cluster.ListNames(harness.RoleData)...)
+
+	restartWithEmptyMembers(cluster)
+	cluster.Start(cluster.ListNames(harness.RoleData, harness.RoleGateway)...)
+	require.NotContains(t, cluster.Run("restore", "--dry-run", backup), "photos/empty")
+	cluster.Run("restore", "--open", backup)
+	require.Contains(t, cluster.Run("finish-restore"), "Dropped 0 versions")
+	cluster.WaitForReadiness(cluster.ListNames(harness.RoleGateway)...)
+	photos.RequireObject("empty", []byte{})
+	require.Equal(t, etag, *harness.ListVersions(t, photos)[0].ETag)
+	require.Zero(t, cluster.RunFsck().Dangling)
+}
+
+// The format must not wait for data-4, whose retirement can depend on the end of the restore.
+func TestSalvageOfAnOldBackupStoresTheBlobOfAnEmptyObjectWhileANodeIsDown(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"salvage", "finish-restore"} {
+		t.Run(command, func(t *testing.T) {
+			cluster, _ := startClusterOfFormat(t, model.Format3)
+			photos, backup := cluster.CreateBucket("photos"), filepath.Join(t.TempDir(), "backup")
+			cluster.Run("backup", backup)
+			putEmptyMultipartObject(t, photos, "empty")
+
+			restartWithEmptyMembers(cluster)
+			cluster.Start("data-1", "data-2", "data-3")
+			cluster.Run("restore", backup)
+			cluster.WaitForReadiness("data-1", "data-2", "data-3")
+			cluster.Run(command)
+			blobs, err := cluster.NewInspector().LocateBlobs()
+			require.NoError(t, err)
+			require.Len(t, blobs, 1, "a second restore needs a blob of the copy")
+			require.Equal(t, model.NewestFormat, readFormat(t, cluster))
+		})
+	}
+}
