@@ -92,3 +92,73 @@ func TestSalvageOfAnOldBackupStoresTheBlobOfAnEmptyObjectWhileANodeIsDown(t *tes
 		})
 	}
 }
+
+func TestRestoreOfAnOldReleaseIsFinishedAfterTheUpgrade(t *testing.T) {
+	cluster, oldBinary := startClusterOfFormat(t, model.Format2)
+	photos, removed := cluster.CreateBucket("photos"), cluster.CreateBucket("removed")
+	backup := filepath.Join(t.TempDir(), "backup")
+	photos.PutRandomObject("edited", 100)
+	cluster.Run("backup", backup)
+	expected := map[string][]byte{"edited": photos.PutRandomObject("edited", 100)}
+	photos.PutRandomObject("changed", 100)
+	removed.PutRandomObject("private", 100)
+
+	cluster.Dev.Executable = oldBinary
+	restartWithEmptyMembers(cluster)
+	cluster.Run("restore", backup)
+	cluster.StartAll()
+	cluster.WaitUntilSettled()
+	expected["changed"] = photos.PutRandomObject("changed", 100)
+	_, err := removed.Client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: &removed.Name})
+	require.NoError(t, err)
+
+	cluster.KillAll()
+	cluster.Dev.Executable = harness.GetBinary(t)
+	cluster.StartAll()
+	cluster.Run("finish-restore")
+	photos.RequireObjects(expected)
+	_, err = removed.GetObject(t.Context(), "private")
+	require.Equal(t, "NoSuchBucket", harness.GetErrorCode(err))
+}
+
+func TestRestoreReturnsTheOverwritesOfFormat1(t *testing.T) {
+	cluster, _ := startClusterOfFormat(t, model.Format1)
+	photos, backup := cluster.CreateBucket("photos"), filepath.Join(t.TempDir(), "backup")
+	cluster.Run("collection", "off")
+	photos.PutRandomObject("edited", 100)
+	reverted := photos.PutRandomObject("reverted", 100)
+	cluster.Run("backup", backup)
+	cluster.WaitForGracePeriods(1)
+	expected := map[string][]byte{"edited": photos.PutRandomObject("edited", 100), "reverted": reverted}
+	photos.PutRandomObject("reverted", 100)
+	cluster.WaitForGracePeriods(1)
+	require.NoError(t, photos.PutObject(t.Context(), "reverted", reverted))
+
+	restartWithEmptyMembers(cluster)
+	cluster.Run("restore", "--open", backup)
+	cluster.StartAll()
+	cluster.Run("finish-restore")
+	photos.RequireObjects(expected)
+}
+
+func TestRestoreReturnsAReencryptedUploadOfFormat1Once(t *testing.T) {
+	cluster, _ := startClusterOfFormat(t, model.Format1)
+	photos, backup := cluster.CreateVersionedBucket("photos"), filepath.Join(t.TempDir(), "backup")
+	cluster.Run("collection", "off")
+	cluster.Run("backup", backup)
+	content := photos.PutRandomObject("photo", 100)
+	cluster.KillAll()
+	cluster.StartAll()
+	waitForNewestFormat(t, cluster)
+	cluster.Run("data-key", "reencrypt")
+
+	restartWithEmptyMembers(cluster)
+	cluster.Run("restore", backup)
+	cluster.Start(cluster.ListNames(harness.RoleData, harness.RoleGateway)...)
+	cluster.WaitForReadiness(cluster.ListNames(harness.RoleData)...)
+	cluster.Run("finish-restore")
+	cluster.Run("open")
+	cluster.WaitForReadiness(cluster.ListNames(harness.RoleGateway)...)
+	photos.RequireObject("photo", content)
+	require.Len(t, harness.ListVersions(t, photos), 1)
+}

@@ -334,7 +334,10 @@ func selectParts(completion *seal.Descriptor, parts map[int][]transfer) (pieces 
 // but the last one of a part is full, and every part but the last has minPartSize. A key without such
 // a blob beside others therefore has whole objects. They are ordered only by their generations.
 func assembleUnsealed(pieces []*piece, hasSealedFragments bool) (uploads []*upload) {
-	slices.SortFunc(pieces, func(a, b *piece) int { return a.records[0].Ref.ID.Compare(b.records[0].Ref.ID) })
+	slices.SortFunc(pieces, func(a, b *piece) int {
+		return cmp.Or(cmp.Compare(a.getLastGeneration(), b.getLastGeneration()),
+			a.records[0].Ref.ID.Compare(b.records[0].Ref.ID))
+	})
 	mayBeSplit := slices.ContainsFunc(pieces, func(p *piece) bool {
 		return p.getSize() == model.MaxContentSize ||
 			(p.getSize() >= minPartSize && (len(pieces) > 1 || hasSealedFragments))

@@ -93,7 +93,9 @@ func CopyBack(ctx context.Context, index *metaclient.Client, options CopyBackOpt
 	}
 	c.chain = history.GetChain(settings.InterruptedRestoreCount)
 	c.wasOpen = settings.WasOpenBetweenRestores
-	c.lastRestoredID = c.chain[0].LastID
+	if c.lastRestoredID, err = readLastRestoredID(ctx, index, c.chain); err != nil {
+		return nil, err
+	}
 	c.hasAdmittedKey = settings.AdmittedAccessKey != ""
 	if settings.RestoreKind != model.RestoreUnknown {
 		c.completeUntil = time.UnixMilli(history.GetLastPoint().Time)
@@ -142,7 +144,7 @@ func (c *copier) copyKey(ctx context.Context, source *model.Bucket, key string) 
 	}
 	slices.Reverse(uploads)
 	// A later run of salvage may have added an earlier upload.
-	slices.SortStableFunc(uploads, func(a, b *model.Object) int { return getEffectiveAt(a).Compare(getEffectiveAt(b)) })
+	slices.SortStableFunc(uploads, compareSalvagedVersions)
 	name := ObjectName{
 		Bucket: cmp.Or(findHeader(uploads[0], bucketHeader), strings.TrimPrefix(source.Name, objectBucketPrefix)),
 		Key:    key,
@@ -183,7 +185,7 @@ func (c *copier) copyKey(ctx context.Context, source *model.Bucket, key string) 
 // unfinished. Its parts would outlast a DELETE of the object.
 func (c *copier) abortCompletedUpload(ctx context.Context, bucket *model.Bucket, salvaged *model.Object) error {
 	id, _ := strconv.ParseUint(findHeader(salvaged, uploadHeader), 10, 64) // It is zero without the header.
-	if id == 0 || id > c.chain[len(c.chain)-1].LastID {
+	if id == 0 || id > max(c.lastRestoredID, c.chain[len(c.chain)-1].LastID) {
 		return nil
 	}
 	_, err := c.index.Commit(ctx, indexcmd.Command{AbortUpload: &indexcmd.UploadRef{

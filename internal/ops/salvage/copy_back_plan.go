@@ -76,7 +76,7 @@ func (k targetKey) selectRestorePoint(upload *model.Object) targetKey {
 		return k
 	}
 	point := k.chain.FindPoint(getWrittenAt(upload))
-	k.lastRestoredID, k.completeUntil = point.LastID, time.Time{}
+	k.lastRestoredID, k.completeUntil = max(k.lastRestoredID, point.LastID), time.Time{}
 	if point.Kind != model.RestoreUnknown {
 		k.completeUntil = time.UnixMilli(point.Time)
 	}
@@ -228,10 +228,14 @@ func (r *replay) findObstacle(upload *model.Object) Outcome {
 	return ""
 }
 
-// precedesNewestVersion is true for an upload of format 1, which has no time, and any version of the backup.
+// precedesNewestVersion is true for an upload of format 1, which has no time, and any version of the backup,
+// unless its generation follows the backup.
 func (r *replay) precedesNewestVersion(upload *model.Object) bool {
 	if r.previousUpload != nil {
-		return getEffectiveAt(upload).Before(getEffectiveAt(r.previousUpload))
+		return compareSalvagedVersions(upload, r.previousUpload) < 0
+	}
+	if r.hasGenerationAfterBackup(upload) {
+		return false
 	}
 	writtenAt := getWrittenAt(upload)
 	followsBackup := findHeader(upload, noFailureHeader) != "" && !r.completeUntil.IsZero() &&

@@ -176,6 +176,9 @@ func (u *upload) buildVersion(destination model.BucketID, originalBucketName, ke
 	if u.writtenAt != 0 {
 		addHeader(writtenAtHeader, time.UnixMicro(u.writtenAt).UTC().Format(time.RFC3339Nano))
 	}
+	if u.last == nil && u.position == "" {
+		addHeader(generationHeader, fmt.Sprint(u.pieces[0].getLastGeneration()))
+	}
 	if u.overdueTime > 0 {
 		addHeader(overdueHeader, u.overdueTime.String())
 	}

@@ -112,8 +112,9 @@ func formatLinkedKey(name ObjectName, version model.VersionID) string {
 // buildLinkedReceipt returns the receipt for the version that upload has become.
 func buildLinkedReceipt(name ObjectName, version model.VersionID, upload *model.Object) model.Object {
 	headers := slices.DeleteFunc(slices.Clone(upload.Attributes.Headers), func(header model.Pair) bool {
-		return !slices.Contains(
-			[]string{idHeader, originHeader, writtenAtHeader, overdueHeader, aclHeader, ifMatchHeader}, header.Name)
+		return !slices.Contains([]string{
+			idHeader, originHeader, writtenAtHeader, overdueHeader, generationHeader, aclHeader, ifMatchHeader,
+		}, header.Name)
 	})
 	return model.Object{Key: formatLinkedKey(name, version), Attributes: model.Attributes{Headers: headers}}
 }

@@ -246,14 +246,16 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	for _, failure := range failures {
 		s.recordFailure(bucket, key, failure)
 	}
+	pieces = append(pieces, s.listRepeatedPieces(records, pieces)...)
 	fragments, err := s.readFragments(ctx, bucket, key, pieces)
 	if err != nil {
 		return err
 	}
 	unmatchedVersions, cache := indexedVersions, versionCache{}
 	pieces = s.addFragments(pieces, fragments)
-	uploads := assembleUploads(pieces, s.report.Lineage,
-		func(first, second *upload) bool { return s.hasEqualContent(ctx, first, second) })
+	hasEqualContent := func(first, second *upload) bool { return s.hasEqualContent(ctx, first, second) }
+	uploads := assembleUploads(pieces, s.report.Lineage, hasEqualContent)
+	uploads = removeReencryptedUnsealed(uploads, indexedVersions, hasEqualContent)
 	for _, found := range uploads {
 		// Uploads with equal content match the same version, although each has become a separate one.
 		versions, err := s.findResealedVersions(ctx, found, unmatchedVersions)

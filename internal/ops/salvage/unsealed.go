@@ -1,10 +1,14 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"strconv"
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
 )
 
 // mayUnsealedUploadUndoChange is mayUndoChange for an upload of format 1, which has a generation but no time.
@@ -41,4 +45,71 @@ func (s *salvager) mayUnsealedUploadUndoChange(
 		}
 	}
 	return false, nil
+}
+
+// generationHeader has piece.getLastGeneration for an upload of format 1.
+const generationHeader = metadataPrefix + "generation"
+
+// getLastGeneration returns the generation of the last upload of an unsealed content.
+func (p *piece) getLastGeneration() (generation model.Generation) {
+	for _, stored := range p.records {
+		generation = max(generation, stored.Ref.ID.GetGeneration())
+	}
+	return generation
+}
+
+// isGenerationAfterBackup reports whether an unsealed blob of generation is newer than every version of the backup.
+// Such a blob does not name its lineage or branch, and each of those counts its own generations.
+func isGenerationAfterBackup(generation model.Generation, point indexquery.RestorePoint) bool {
+	return point.Kind != model.RestoreUnknown && point.Lineage == 0 && generation > point.Generation
+}
+
+// hasGenerationAfterBackup is isGenerationAfterBackup for a salvaged version.
+func (k targetKey) hasGenerationAfterBackup(upload *model.Object) bool {
+	return len(k.chain) > 0 && isGenerationAfterBackup(getUploadGeneration(upload), k.chain[0])
+}
+
+func getUploadGeneration(salvaged *model.Object) model.Generation {
+	generation, _ := strconv.ParseUint(findHeader(salvaged, generationHeader), 10, 32) // It is zero without the header.
+	return model.Generation(generation)
+}
+
+// compareSalvagedVersions orders salvaged versions, or their linked receipts, oldest upload first.
+func compareSalvagedVersions(a, b *model.Object) int {
+	return cmp.Or(getEffectiveAt(a).Compare(getEffectiveAt(b)),
+		cmp.Compare(getUploadGeneration(a), getUploadGeneration(b)))
+}
+
+// listRepeatedPieces returns the unsealed upload after the backup that collectPieces has left out of pieces, because
+// it has the content of the key's newest version. Without it, an upload between the two would become current.
+func (s *salvager) listRepeatedPieces(records []record, pieces []*piece) []*piece {
+	point := s.history.GetChain(s.interruptedRestoreCount)[0]
+	omitted := slices.DeleteFunc(slices.Clone(records), func(stored record) bool {
+		return len(stored.Descriptor) > 0 || !isGenerationAfterBackup(stored.Ref.ID.GetGeneration(), point) ||
+			slices.ContainsFunc(pieces, func(known *piece) bool {
+				return known.records[0].Ref.Size == stored.Ref.Size && known.records[0].Ref.CRC == stored.Ref.CRC
+			})
+	})
+	repeated, _ := collectPieces(omitted, nil, nil, nil) // The caller has recorded the failures of records.
+	return repeated
+}
+
+// removeReencryptedUnsealed removes each upload of format 1 whose content a re-encryption among uploads returns. It has
+// no salt by which that could name it. The re-encryption stays, because it has the version's attributes and time.
+func removeReencryptedUnsealed(
+	uploads []*upload, indexed []*model.Object, hasEqualContent func(first, second *upload) bool,
+) []*upload {
+	reencryptions := slices.DeleteFunc(slices.Clone(uploads), func(found *upload) bool {
+		return found.failure != "" || found.isSuperseded ||
+			!slices.ContainsFunc(found.reencryptions, func(descriptor *seal.Descriptor) bool {
+				return len(descriptor.ReplacedSalt) == 0 && !slices.ContainsFunc(indexed,
+					func(version *model.Object) bool { return version.Version == descriptor.ResealedVersion })
+			})
+	})
+	return slices.DeleteFunc(uploads, func(found *upload) bool {
+		return found.last == nil && found.position == "" && !found.isDropped() &&
+			slices.ContainsFunc(reencryptions, func(other *upload) bool {
+				return found.getSize() == other.getSize() && hasEqualContent(found, other)
+			})
+	})
 }
