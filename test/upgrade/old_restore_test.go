@@ -84,6 +84,9 @@ func TestSalvageOfAnOldBackupStoresTheBlobOfAnEmptyObjectWhileANodeIsDown(t *tes
 			cluster.Start("data-1", "data-2", "data-3")
 			cluster.Run("restore", backup)
 			cluster.WaitForReadiness("data-1", "data-2", "data-3")
+			if command == "finish-restore" {
+				cluster.Run("node", "retire", "data-4") // The command waits until every partition has its copies.
+			}
 			cluster.Run(command)
 			blobs, err := cluster.NewInspector().LocateBlobs()
 			require.NoError(t, err)
