@@ -282,10 +282,12 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A continued restore took the kind of the restore that continued it](bug-continued-restore-loses-its-kind.md)
 - [A continued restore lost an upload with the bytes of an earlier version](bug-continued-restore-loses-reverted-edit.md)
 - [Fifteen contradictions in the manual](bug-contradictions-in-the-manual.md)
+- [After an upgrade during a restore of 0.2.0, the copy back left overwrites and revived a bucket](bug-copy-back-misjudges-restore-of-old-release.md)
 - [finish-restore copied nothing back after salvage and collection on](bug-copy-back-skipped.md)
 - [A backup or snapshot stayed with a source whose disk had become very slow](bug-copy-stays-with-slow-member.md)
 - [One corrupt block made a member exit after every start](bug-corrupt-block-crash-loop.md)
 - [A member with a corrupt log exited before the others had elected a leader](bug-corrupt-member-exits-before-election.md)
+- [A crash just after a membership change left no leader](bug-crash-after-member-change.md)
 - [A damaged checkpoint blocked all retention](bug-damaged-checkpoint-blocks-retention.md)
 - [`check-erased` passed a node whose former flash directory held deleted bytes](bug-damaged-flash-list-is-forgotten.md)
 - [One flipped bit in a member's manifest made the data nodes delete acknowledged objects](bug-damaged-manifest.md)
@@ -294,6 +296,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A date in a named zone was read as UTC](bug-date-in-a-named-zone.md)
 - [A key that was written once failed conditions on its own date](bug-date-shared-with-other-key.md)
 - [An overwrite got an earlier `Last-Modified`](bug-decreasing-last-modified.md)
+- [The mirror could not copy an object with 6 KiB of content headers and no type](bug-default-type-exceeds-header-limit.md)
 - [A delayed admin command could undo a later one](bug-delayed-admin-command.md)
 - [A delayed registration superseded a running node](bug-delayed-registration.md)
 - [A delayed write revived an object in a bucket that was deleted and created again](bug-delayed-write-in-recreated-bucket.md)
@@ -308,6 +311,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [drop-lost took a replaced disk for an empty one](bug-drop-lost-ignores-replaced-disks.md)
 - [finish-restore dropped the objects of nodes that restarted](bug-drop-without-an-answer.md)
 - [A late disk lost the objects that were written after the restore](bug-dropped-upload-of-the-new-lineage.md)
+- [An upload with `Content-Encoding: my-aws-chunked` was refused](bug-encoding-contains-aws-chunked.md)
 - [Erased records counted as copies](bug-erased-records-counted-as-copies.md)
 - [`check-erased` certified an object whose bucket had just been deleted](bug-erasure-deleted-bucket.md)
 - [A fast clock let `check-erased` select a generation before the deletion](bug-erasure-fast-clock.md)
@@ -321,12 +325,14 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A fast follower made a new backup 20 hours old](bug-fast-follower-overstates-backup-age.md)
 - [One fast reading of the leader's clock ended `restore --until` early](bug-fast-leader-ends-restore-early.md)
 - [While a member was down, one fast member dated every upload in the future](bug-fast-member-dates-uploads.md)
+- [`finish-restore` did not wait for format 4](bug-finish-restore-runs-at-format-3.md)
 - [`finish-restore` skipped a late disk that had just registered](bug-finish-restore-skips-starting-disk.md)
 - [A backup from before the first upload lacked the first data key](bug-first-data-key-newer-than-backup.md)
 - [The test of returned space depended on the scheduler](bug-flaky-space-test.md)
 - [A flipped bit in `.flash-directories` let `check-erased` pass](bug-flipped-bit-in-flash-list.md)
 - [A forged request could use another key's queue](bug-forged-request-in-another-queue.md)
 - [A form's field with outer whitespace never compared equal to its mirrored copy](bug-form-field-outer-whitespace.md)
+- [A form was refused if its file name ended in a backslash](bug-form-file-name-backslash.md)
 - [The duplicate of a hedged write revived a deleted object of release 0.1.0](bug-format-1-duplicate-revives-object.md)
 - [A second restore made every later salvage of a fragment fail](bug-fragments-after-second-restore.md)
 - [fsck reported faults when it could not connect](bug-fsck-exit-status.md)
@@ -360,6 +366,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [copy-back --keys published private objects](bug-keys-publish-private-copy.md)
 - [copy-back --keys replaced a version with an older one](bug-keys-revert-newer-version.md)
 - [After a fork, a late disk revived deleted versions](bug-late-disk-after-fork.md)
+- [After an upgrade during a restore of 0.2.0, late disks erased uploads](bug-late-disk-erases-uploads-after-old-restore.md)
 - [A late disk revived a purged key in a recreated bucket](bug-late-disk-revives-purged-key.md)
 - [A request that had waited for the gateway looked new](bug-late-request-dates.md)
 - [Restoring an older and then a newer backup destroyed a multipart object](bug-later-backup-drops-salvaged-copies.md)
@@ -391,6 +398,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A migration left a private object public](bug-migration-public-acl.md)
 - [The return from a migration overwrote the old store's objects](bug-migration-return-rewrites-originals.md)
 - [The documented migration omitted keys](bug-migration-skipped-keys.md)
+- [`check-migration` hung on a stalled connection](bug-migration-stalled-connection.md)
 - [The documented migration copied no object of another storage class](bug-migration-storage-class.md)
 - [`check-migration` reported public objects beside a conditional Allow](bug-migration-unconditional-allow.md)
 - [A migration misses a key that MinIO does not list](bug-migration-unlisted-minio-key.md)
@@ -401,6 +409,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A constant skew lengthened `--delete-delay` at each restart](bug-mirror-constant-skew-drops-downtime.md)
 - [After a correction of the mirror's fast clock, the lag read 0 s and `check-erased` passed](bug-mirror-corrected-clock-hides-lag.md)
 - [The status overcounted delayed deletes](bug-mirror-delayed-count.md)
+- [An object that was made private and then deleted stayed public at a mirror's destination](bug-mirror-delayed-delete-stays-public.md)
 - [A delete skipped `--delete-delay`](bug-mirror-delete-delay.md)
 - [Deletes stayed pending after both sites had removed the bucket](bug-mirror-delete-in-removed-bucket.md)
 - [A restart without a bucket hid its unsent deletes](bug-mirror-dropped-bucket.md)
@@ -428,6 +437,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [The status hid a write that could still arrive at the destination](bug-mirror-late-write.md)
 - [Without its source bucket, the mirror ignored a restore of the destination](bug-mirror-lineage-of-deleted-bucket.md)
 - [The mirror could not send long tags](bug-mirror-long-tags.md)
+- [The mirror took a maintenance page for a successful write](bug-mirror-maintenance-page.md)
 - [MinIO refused the mirror's signature of a header with Unicode whitespace](bug-mirror-minio-inner-whitespace.md)
 - [`mirror accept` never ended a hold while a destination bucket was missing](bug-mirror-missing-bucket-prolongs-hold.md)
 - [A mirror was healthy without its destination bucket](bug-mirror-missing-bucket.md)
@@ -436,6 +446,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A salvaged object above 5 GiB could not be mirrored](bug-mirror-oversized-object.md)
 - [The mirror's key probe left a version and a marker](bug-mirror-probe-leaves-version.md)
 - [A proxy's 404 made the mirror drop deletes](bug-mirror-proxy-404.md)
+- [After a raised date, the hold for a restored destination revived a deleted object](bug-mirror-raised-date-revives-deletes.md)
 - [The retries of a refused bucket saturated the link](bug-mirror-refused-bucket-saturates-link.md)
 - [One refused destination bucket stopped the mirror of all buckets](bug-mirror-refused-bucket.md)
 - [The delete of a key that a proxy refuses failed for ever](bug-mirror-refused-delete.md)
@@ -472,20 +483,26 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [Writes left nginx's ports in TIME_WAIT](bug-nginx-keeps-time-wait.md)
 - [nginx logged usable presigned URLs](bug-nginx-logs-signatures.md)
 - [nginx sent an applied write to a second gateway](bug-nginx-resends-writes.md)
+- [Slow TLS handshakes made nginx answer 502](bug-nginx-slow-handshakes.md)
 - [nginx refused a small upload in small chunks](bug-nginx-small-chunks.md)
+- [An abandoned DELETE removed a later PUT behind nginx](bug-nginx-write-without-body.md)
 - [A data node named no cause when inodes ran out](bug-no-free-inodes.md)
 - [`version-id-marker=null` repeated versions](bug-null-version-marker.md)
 - [An old disk erased the last copies](bug-old-disk-erased-last-copies.md)
+- [One old disk of a removed member fenced a healthy group](bug-old-disk-of-removed-member-fences-group.md)
+- [After a restore from the survivor, the returning majority served deleted objects](bug-old-majority-serves-after-restore.md)
 - [An old restore blocked an undo after the upgrade](bug-old-restore-blocks-undo-after-upgrade.md)
 - [One host counted as two](bug-one-host-counted-as-two.md)
 - [One host's clock made lifecycle rules destroy new objects](bug-one-host-expires-objects.md)
 - [An overloaded gateway served clients that had left](bug-overload-serves-departed-clients.md)
 - [Overload is not always shed as intended (open)](bug-overload-shedding.md)
+- [An overwrite that 0.1.0 acknowledged after the backup was never copied back](bug-overwrite-of-format-1-stays-as-older.md)
 - [Overwrites fail on hard disks that have room (partly fixed)](bug-overwrites-outrun-compaction.md)
 - [The copy back took its own version for a client's write](bug-own-copy-counts-as-changed.md)
 - [A paced upload got 503 on a healthy cluster](bug-paced-upload-counts-as-delay.md)
 - [Compaction and repair filled disks with padding](bug-padded-copies-fill-disks.md)
 - [UploadPart refused the checksum type that minio-go sends](bug-part-checksum-type-refused.md)
+- [A paused HAProxy forwarded writes that their clients had abandoned](bug-paused-haproxy-forwards-abandoned-writes.md)
 - [Pipelined writes of one key got 503](bug-pipelined-writes-refused.md)
 - [The preview of a restore ignored the end of a stale backup's log](bug-preview-ignores-log-tail.md)
 - [A raised date misled `undo`, the copy back and `check-erased`](bug-raised-date-misleads-undo-and-salvage.md)
@@ -498,6 +515,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A re-encrypted version with a future date replaced its overwrite after a restore](bug-reencrypted-future-date-follows-overwrite.md)
 - [A re-encrypted upload returned as two versions](bug-reencrypted-upload-twice.md)
 - [A re-encryption changed the bucket and the order of salvaged uploads](bug-reencryption-misleads-salvage.md)
+- [A refusal was reported as a missing leader](bug-refusal-reported-as-missing-leader.md)
 - [A refused `init` was missing from the admin log](bug-refused-init-not-logged.md)
 - [A refused upload without `Expect: 100-continue` is reset (open)](bug-refused-upload-is-reset.md)
 - [A restore makes an upload current that release 0.2.0 refused](bug-refused-upload-of-an-old-release.md)
@@ -506,6 +524,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`member remove` counted a member with a hung disk](bug-removal-counts-stalled-member.md)
 - [The removal of a healthy group's leader was sometimes refused](bug-removal-of-leader-refused.md)
 - [`member remove` retried until a slow member briefly reported no stall](bug-removal-retries-past-slow-disk.md)
+- [A removed node blocked the restore of an old backup for the repair delay](bug-removed-node-blocks-restore-of-old-backup.md)
 - [A renamed disk took its name back](bug-renamed-disk-took-its-name-back.md)
 - [A node repaired blobs into a directory that had just been replaced](bug-repair-into-replaced-directory.md)
 - [Repair delays reads on a capped disk (open)](bug-repair-starves-capped-disks.md)
@@ -524,6 +543,8 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [After a power loss, two dead data nodes stopped the cluster](bug-restart-waits-for-two-dead-disks.md)
 - [A restore cannot return bytes that have been collected (open)](bug-restore-cannot-return-collected-bytes.md)
 - [A restore gave a version the bytes of another upload with the same MD5 digest](bug-restore-confuses-equal-md5.md)
+- [A restore dropped an empty multipart object that 0.3.0 had re-encrypted](bug-restore-drops-reencrypted-empty-multipart-object.md)
+- [A restore duplicated a re-encrypted upload of 0.1.0](bug-restore-duplicates-reencrypted-upload-of-format-1.md)
 - [After the restore of a first backup, check-erased did not ask for the backups](bug-restore-forgets-its-backup.md)
 - [`finish-restore` was slow for a key with thousands of uploads](bug-restore-is-slow-for-a-hot-key.md)
 - [`finish-restore` failed if the backup was taken while a metadata disk was full](bug-restore-keeps-index-full.md)
