@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"crypto/rand"
 	"io"
 	"net/http"
@@ -26,6 +27,7 @@ const (
 	confirmationPath    = "/-/confirm"
 	// confirmationTimeout is also how long an abandoned upload keeps its memory.
 	confirmationTimeout = 10 * time.Second
+	maxIgnoredBodySize  = 4 << 10
 
 	redirectPrefix = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Length: 0\r\n" +
 		"X-Accel-Redirect: @confirm_upload\r\n" + tokenHeader + ": "
@@ -72,13 +74,20 @@ func requireConfirmation(request *http.Request, socket *clientSocket) bool {
 	return true
 }
 
-// callAtRequestEnd calls await at the end of the body. Without a body, it calls await now and returns its error.
+// callAtRequestEnd calls await at the end of the body. If it reaches that itself, it returns the error of await.
 func callAtRequestEnd(request *http.Request, await func() error) error {
 	if request.Body == http.NoBody {
 		return await()
 	}
-	request.Body = confirmedBody{request.Body, sync.OnceValue(await)}
-	return nil
+	body := confirmedBody{request.Body, sync.OnceValue(await)}
+	if request.Method != http.MethodDelete && request.Header["X-Amz-Copy-Source"] == nil {
+		request.Body = body
+		return nil
+	}
+	// The S3 handler reads the body of a DELETE or a copy only if the signature depends on it.
+	prefix, err := io.ReadAll(io.LimitReader(body, maxIgnoredBodySize))
+	request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(prefix), body))
+	return err
 }
 
 func (s *server) awaitConfirmation(writer http.ResponseWriter, socket *clientSocket) error {

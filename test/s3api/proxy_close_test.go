@@ -191,10 +191,14 @@ func TestNginxDropsASmallHTTPSUploadAbandonedDuringItsPause(t *testing.T) {
 func TestNginxDropsAnAbandonedWriteWithoutABody(t *testing.T) {
 	setup, listener := startNginxForListener(t)
 	c := startEnvironment(t, 0).newClient(t, "http")
-	for _, method := range []string{"DELETE", "PUT"} {
+	for _, request := range []string{
+		c.formatRequestHeader("DELETE", "Content-Length: 0"),
+		c.formatRequestHeader("PUT", "Content-Length: 0"),
+		c.formatRequestHeader("DELETE", "Content-Length: 2") + "{}", // The S3 handler ignores this body.
+	} {
 		connection, err := net.Dial("tcp", setup.httpAddress)
 		require.NoError(t, err)
-		_, err = io.WriteString(connection, c.formatRequestHeader(method, "Content-Length: 0"))
+		_, err = io.WriteString(connection, request)
 		require.NoError(t, err)
 		setup.awaitEventLoop()
 		require.NoError(t, connection.Close())
