@@ -285,6 +285,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [After an upgrade during a restore of 0.2.0, the copy back left overwrites and revived a bucket](bug-copy-back-misjudges-restore-of-old-release.md)
 - [finish-restore copied nothing back after salvage and collection on](bug-copy-back-skipped.md)
 - [A backup or snapshot stayed with a source whose disk had become very slow](bug-copy-stays-with-slow-member.md)
+- [A corrected slow clock stays in a stopped mirror's lag (open)](bug-corrected-slow-clock-ages-stopped-mirror.md)
 - [One corrupt block made a member exit after every start](bug-corrupt-block-crash-loop.md)
 - [A member with a corrupt log exited before the others had elected a leader](bug-corrupt-member-exits-before-election.md)
 - [A crash just after a membership change left no leader](bug-crash-after-member-change.md)

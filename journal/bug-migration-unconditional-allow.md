@@ -8,4 +8,7 @@
 
 **Fix.** Other Allow statements are ignored if one without a condition certainly covers every client and the key.
 
-**Test.** `TestConditionalAllowDoesNotRestrictAnUnconditionalOne`.
+**A regression.** The independent test of the fixes found that `?.jpg` then counted as covering `ä.jpg`, although MinIO matches one byte. So a public copy of a restricted object passed.
+Now `?` certainly matches only an ASCII character, and may match a part of any other.
+
+**Tests.** `TestConditionalAllowDoesNotRestrictAnUnconditionalOne` and `TestQuestionMarkMayMatchAByteOrACharacter`.

@@ -10,6 +10,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/controller"
+	"photostore/test/knownbug"
 )
 
 // checkStoppedMirror corrects a shared clock that is an hour fast after a mirror's last report. It returns an error
@@ -67,4 +68,22 @@ func TestBackwardStepIsSubtractedFromAMirrorsReport(t *testing.T) {
 	expected := buildReport()
 	f.advanceTime(2*time.Hour, time.Minute)
 	require.Equal(t, []model.MirrorReport{expected}, f.ListMirrors())
+}
+
+func TestKnownBugCorrectedSlowClockAgesAStoppedMirror(t *testing.T) {
+	f := newFixture(t, 1)
+	f.advanceTime(time.Hour, time.Minute)
+	reportedAt := f.now
+	f.requireCommit(indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{
+		Report: model.MirrorReport{Name: "second", CurrentAt: reportedAt.UnixMilli()}, UsesSourceClock: true,
+	}})
+	for _, step := range []time.Duration{-time.Hour, time.Hour} {
+		f.now = f.now.Add(step)
+		f.advanceTime(time.Minute, 30*time.Second)
+	}
+	var violation error
+	if excess := reportedAt.Sub(time.UnixMilli(f.ListMirrors()[0].CurrentAt)); excess > time.Minute {
+		violation = fmt.Errorf("the mirror's lag is %s too large", excess)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -35,10 +35,14 @@ func (p *wildcardPattern) UnmarshalText(text []byte) (err error) {
 	if hasVariable {
 		pattern += "*"
 	}
-	pattern = strings.NewReplacer(`\*`, ".*", `\?`, ".").Replace(regexp.QuoteMeta(pattern))
-	p.expression, err = regexp.Compile("(?is)^" + pattern + "$")
+	compilePattern := func(flags, questionMark string) (*regexp.Regexp, error) {
+		replacer := strings.NewReplacer(`\*`, ".*", `\?`, questionMark)
+		return regexp.Compile(flags + "^" + replacer.Replace(regexp.QuoteMeta(pattern)) + "$")
+	}
+	// In MinIO, "?" matches one byte of a multibyte character.
+	p.expression, err = compilePattern("(?is)", ".?")
 	if err == nil && !hasVariable {
-		p.exactExpression, err = regexp.Compile("(?s)^" + pattern + "$")
+		p.exactExpression, err = compilePattern("(?s)", "[[:ascii:]]")
 	}
 	return err
 }

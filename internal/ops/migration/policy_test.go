@@ -121,3 +121,13 @@ func TestConditionalAllowDoesNotRestrictAnUnconditionalOne(t *testing.T) {
 		require.Equal(t, expectedCount, report.DifferentCount, replacement)
 	}
 }
+
+func TestQuestionMarkMayMatchAByteOrACharacter(t *testing.T) {
+	for _, text := range []string{"?.jpg", "??.jpg"} {
+		patterns := make([]wildcardPattern, 1)
+		require.NoError(t, patterns[0].UnmarshalText([]byte(text)))
+		require.True(t, mayMatch(patterns, "ä.jpg"), text)
+		require.False(t, matchesExactly(patterns, "ä.jpg"), text)
+		require.True(t, matchesExactly(patterns, strings.ReplaceAll(text, "?", "a")), text)
+	}
+}

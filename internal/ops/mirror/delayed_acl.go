@@ -14,7 +14,8 @@ func (s *keySync) restrictDelayedCopy(ctx context.Context, stored state) error {
 	// A scan finds a new deletion after changes that the mirror has not read.
 	isUnknown := s.hasScanTask && (s.delayedAt == 0 || stored.Buckets[s.name.Bucket].IgnoresACLs)
 	s.mayRevokeAccess = s.mayRevokeAccess || s.changesACL || isUnknown // A retry inherits it.
-	if !s.mayRevokeAccess {
+	// With SkipsACLs, only copies from before that option can be public, and a scan covers those.
+	if !s.mayRevokeAccess || s.SkipsACLs && !s.hasScanTask {
 		return nil
 	}
 	if err := s.destination.checkKey(ctx, s.getTarget()); errors.Is(err, errKeyNotStorable) {

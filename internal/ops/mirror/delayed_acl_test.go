@@ -73,3 +73,30 @@ func testDelayedCopyACL(t *testing.T, scenario string, expectsPublic bool) {
 	time.Sleep(deleteDelay)
 	s.runLocked(func() { require.Empty(t, s.destination) })
 }
+
+func TestDelayedDeleteWithSkipsACLsNeedsNoACLPermission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &mockSites{source: map[string]string{}, destination: map[string]string{}, changeTimes: map[string]int64{}}
+		s.configureMirror = func(m *mirror) { m.SkipsACLs = true }
+		_, stop := s.startMirror(t, t.TempDir(), 4*logReadDuration)
+		defer stop()
+		s.changeAndWait("photo", "content")
+		synctest.Wait() // One page of the log must have both of the following changes.
+		aclRequestCount := 0
+		s.runLocked(func() {
+			s.interceptRequest = func(_ http.ResponseWriter, request *http.Request) bool {
+				if request.URL.Query().Has("acl") {
+					aclRequestCount++
+				}
+				return false
+			}
+		})
+		s.changeSource("photo", "new content")
+		s.changeAndWait("photo", "")
+		time.Sleep(time.Minute)
+		s.runLocked(func() {
+			require.Equal(t, "content", s.destination["photo"])
+			require.Zero(t, aclRequestCount)
+		})
+	})
+}
