@@ -9,12 +9,13 @@ A restarted gateway returned the object for half a second, and without end while
 did not list, and the old group still listed the survivor.
 
 **Fix.** A member's report has its cluster and lineage. A member that finds a newer lineage of its cluster at a peer's address fences itself
-durably, and its peers adopt the fence. Only the reply to its own probe counts, so that a restored copy elsewhere cannot fence the original by calling it.
+durably. At first its peers [adopted the fence](bug-restore-drill-fences-serving-group.md), and [a closed lineage counted](bug-abandoned-restore-fences-former-directories.md); both were undone.
+Only the reply to its own probe counts, so that a restored copy elsewhere cannot fence the original by calling it.
 Before a client adopts its first state, it looks for a newer lineage among that state's members too, which covers old members that cannot
 reach the survivor or run an older release. A fenced predecessor in `--meta` does not count as a second group.
 
 **Cost.** One probe of each member at a client's first read. With one hung member, the median time of `member list` rose from 0.08 s to 0.16 s.
-A member that is started on its directory from before a restore, beside the restored group, stays fenced.
+A member that is started on its directory from before a restore, beside the opened restored group, stays fenced.
 
 **Alternatives.** A rule that needs a majority of the `--meta` entries [was undone earlier](bug-gateway-keeps-wrong-cluster.md), and would choose the old group here.
 Refusing any other group at a member's address would let one old disk or one reused address stop every start of a gateway.

@@ -2,6 +2,7 @@ package metagroup
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
@@ -34,13 +35,18 @@ func restoreWithoutMajority(t *testing.T) (*harness.Cluster, *harness.Bucket) {
 
 func waitUntilSuperseded(t *testing.T, cluster *harness.Cluster, names ...string) {
 	t.Helper()
+	waitForFenceState(t, cluster, true, names...)
+}
+
+func waitForFenceState(t *testing.T, cluster *harness.Cluster, isSuperseded bool, names ...string) {
+	t.Helper()
 	transport := cluster.ConnectMetadata().GetTransport()
 	for _, name := range names {
 		address := cluster.GetNode(name).Address
 		harness.WaitUntil(t, func() error {
 			report, err := wire.MethodRaftProbe.Call(t.Context(), transport, address, &wire.MemberReport{})
-			if err == nil && !report.Fence.IsSuperseded {
-				return errors.New(name + " is not fenced as superseded")
+			if err == nil && report.Fence.IsSuperseded != isSuperseded {
+				return fmt.Errorf("Fence.IsSuperseded of %s is not %t", name, isSuperseded)
 			}
 			return err
 		})
@@ -81,4 +87,62 @@ func TestKnownBugReplacedMajorityServesWhileTheRestoredMemberIsDown(t *testing.T
 		time.Sleep(50 * time.Millisecond)
 	}
 	knownbug.ExpectFailure(t, violation)
+}
+
+// meta-3 misses the removal of meta-4, and meets the restored copy at that address before it meets a peer.
+func TestRestoreOnARemovedMemberLeavesTheGroupServing(t *testing.T) {
+	cluster := startForkCluster(t, 5)
+	bucket := cluster.CreateBucket("photos")
+	bucket.PutRandomObject("kept", 100)
+	directory := filepath.Join(t.TempDir(), "backup")
+	cluster.Run("backup", directory)
+	cluster.Run("member", "transfer", "meta-1")
+	cluster.Terminate("meta-3")
+	cluster.Run("member", "remove", "meta-4")
+	others := []string{"gateway-1", "data-1", "data-2", "data-3"}
+	cluster.Kill(others...)
+	cluster.Kill("meta-1", "meta-2", "meta-4", "meta-5")
+	cluster.Wipe("meta-4")
+	cluster.Start("meta-4")
+	cluster.Run("restore", "--open", "--meta", cluster.GetNode("meta-4").Address, directory)
+	cluster.Start("meta-3")
+	waitUntilSuperseded(t, cluster, "meta-3")
+
+	// Without meta-5, the majority needs meta-3.
+	cluster.Start("meta-1", "meta-2")
+	waitForFenceState(t, cluster, false, "meta-3")
+	cluster.Kill("meta-4")
+	cluster.Start(others...)
+	cluster.WaitForReadiness(others...)
+	_, err := bucket.GetObject(t.Context(), "kept")
+	require.NoError(t, err)
+}
+
+func TestFormerDirectoriesServeAfterARestoreThatWasNeverOpened(t *testing.T) {
+	cluster := startForkCluster(t, 3)
+	bucket := cluster.CreateBucket("photos")
+	directory := filepath.Join(t.TempDir(), "backup")
+	cluster.Run("backup", directory)
+	bucket.PutRandomObject("kept", 100)
+	cluster.KillAll()
+	members, snapshots := []string{"meta-1", "meta-2", "meta-3"}, map[string]string{}
+	for _, name := range members {
+		snapshots[name] = cluster.SnapshotDisk(name)
+		cluster.Wipe(name)
+	}
+	cluster.Start(members...)
+	cluster.Run("restore", directory)
+	for _, name := range members {
+		cluster.Kill(name)
+		cluster.RollBackDisk(name, snapshots[name])
+		cluster.Start(name)
+		waitForFenceState(t, cluster, false, name)
+		// The member probes the restored ones several times in this interval.
+		time.Sleep(time.Second)
+	}
+	others := []string{"gateway-1", "data-1", "data-2", "data-3"}
+	cluster.Start(others...)
+	cluster.WaitForReadiness(others...)
+	_, err := bucket.GetObject(t.Context(), "kept")
+	require.NoError(t, err)
 }

@@ -134,6 +134,8 @@ type MemberReport struct {
 	// Cluster and Lineage are those of the node's index. They are zero if Group is, and before release 0.4.0.
 	Cluster model.ClusterID `cbor:"151,keyasint,omitempty"`
 	Lineage model.Lineage   `cbor:"152,keyasint,omitempty"`
+	// IsClosed is model.Settings.IsClosed of that index.
+	IsClosed bool `cbor:"153,keyasint,omitempty"`
 }
 
 // Supersedes reports whether the node's group has replaced group, which holds lineage of cluster.

@@ -67,7 +67,7 @@ type Config struct {
 	// IsDisposable is replica.Config.IsDisposable.
 	IsDisposable func(proposal []byte) bool
 	// GetLineage is replica.Config.GetLineage.
-	GetLineage func() (model.ClusterID, model.Lineage)
+	GetLineage func() (_ model.ClusterID, _ model.Lineage, isClosed bool)
 }
 
 // Status is a summary of a Node.

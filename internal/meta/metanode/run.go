@@ -193,7 +193,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	return err
 }
 
-func (n *node) getLineage() (model.ClusterID, model.Lineage) {
+func (n *node) getLineage() (_ model.ClusterID, _ model.Lineage, isClosed bool) {
 	state := n.index.GetState()
-	return state.Cluster, state.Lineage
+	return state.Cluster, state.Lineage, state.IsClosed
 }

@@ -50,7 +50,7 @@ type Config struct {
 	// relies on it. If it is nil, no proposal is disposable. See forkState.
 	IsDisposable func(proposal []byte) bool
 	// GetLineage, unless nil, identifies the state of the state machine. It must not block. See forkState.
-	GetLineage func() (model.ClusterID, model.Lineage)
+	GetLineage func() (_ model.ClusterID, _ model.Lineage, isClosed bool)
 }
 
 // Envelope is a Raft message for the member at Address. It may be lost, delayed or duplicated.

@@ -41,8 +41,9 @@ const (
 //     entry from its reports. Only an operator can choose a branch, which starts a new lineage.
 //  4. It also fences itself if every member's log ends before an entry that is known to be
 //     committed. Nothing was overwritten then, so this fence ends if a log with the entry returns.
-//  5. It also fences itself if the node at a member's address has a newer lineage of its cluster. An
-//     operator has then replaced this group while this member was unreachable. Its peers adopt the fence.
+//  5. It also fences itself if the node at a member's address has a newer lineage of its cluster that
+//     is open to clients. An operator has then replaced this group while this member was unreachable.
+//     The address may be that of a removed member, so no peer adopts this fence, and a newer member list ends it.
 //
 // Example: B and C commit entries 10 to 12 in term 700 while A is down. Both stop, B's disk is
 // rolled back, and no client has seen those entries. A and B elect a leader in term 450 and commit
@@ -148,11 +149,9 @@ func (c *Core) isOnOtherBranch(entry model.EntryID) bool {
 	return own.Contradicts(entry) || (c.fork.disposableBranch.Contains(entry) && !own.Contains(entry))
 }
 
-// compareFences adopts the fence of a peer on the same branch, and ends a fence of rule 4.
+// compareFences adopts the fence of a peer on the same branch, and ends a fence of rule 4 or 5.
 func (c *Core) compareFences(report wire.MemberReport, peerHistory model.History) {
-	if report.Fence.IsSuperseded {
-		c.setFence(report.Fence)
-	} else if report.Fence.IsSet() {
+	if report.Fence.IsSet() && !report.Fence.IsSuperseded {
 		c.fenceIfContradicted(report.Fence.MissingEntry)
 	}
 	fence := c.state.Fence
@@ -160,9 +159,22 @@ func (c *Core) compareFences(report wire.MemberReport, peerHistory model.History
 	if fence.IsSet() && !fence.IsFork && mayHoldEntry {
 		c.config.Logger.Warn("a member holds the missing log entry; this member is no longer fenced",
 			"member", report.Name)
-		c.state.Fence = model.Fence{}
-		c.issueTask(AppendTask{mustSync: true})
+		c.clearFence()
 	}
+	if fence.IsSuperseded && c.hasNewerMemberList(report) {
+		c.config.Logger.Warn("a member has a newer member list; this member is no longer fenced", "member", report.Name)
+		c.clearFence()
+	}
+}
+
+func (c *Core) clearFence() {
+	c.state.Fence = model.Fence{}
+	c.issueTask(AppendTask{mustSync: true})
+}
+
+// hasNewerMemberList reports whether report is that of an unfenced peer with a newer member list than this member's.
+func (c *Core) hasNewerMemberList(report wire.MemberReport) bool {
+	return !report.Fence.IsSet() && report.MembershipIndex > c.record.MembershipIndex
 }
 
 // fenceIfContradicted applies rule 3 to an entry that is known to be committed.
@@ -194,8 +206,14 @@ func (c *Core) fenceIfRegressed() {
 	}
 }
 
-// fenceIfSuperseded applies rule 5 to the reply to a probe.
-func (c *Core) fenceIfSuperseded(report wire.MemberReport) {
+// fenceIfSuperseded applies rule 5 to the reply to a probe of member, unless member may have been removed.
+func (c *Core) fenceIfSuperseded(member model.Member, report wire.MemberReport) {
+	isAhead := func(peer model.Member) bool { return c.hasNewerMemberList(c.getPeer(peer.ID).report) }
+	mayBeOutdated := c.isRemoved() || c.record.Applied.Index < c.state.Commit ||
+		slices.ContainsFunc(c.record.Members, isAhead)
+	if report.IsClosed || mayBeOutdated || findMemberByID(c.record.Members, member.ID) < 0 {
+		return
+	}
 	if own := c.GetReport(); !c.fork.isDiscarding && report.Supersedes(own.Group, own.Cluster, own.Lineage) {
 		c.setFence(model.Fence{MissingEntry: report.Applied, IsFork: true, IsSuperseded: true})
 	}

@@ -113,7 +113,7 @@ func (c *Core) GetReport() wire.MemberReport {
 		DiscardedID:         c.chooseDiscardedMember(),
 	}
 	if report.Group != 0 && c.config.GetLineage != nil {
-		report.Cluster, report.Lineage = c.config.GetLineage()
+		report.Cluster, report.Lineage, report.IsClosed = c.config.GetLineage()
 	}
 	if report.IsLeader {
 		report.RetainedIndex = new(c.GetRetainedIndex())
@@ -138,7 +138,7 @@ func (c *Core) HandleProbeReply(member model.Member, report wire.MemberReport) {
 	c.learnFromReport(report)
 	c.noteProbeReply(report)
 	if report.ID != member.ID {
-		c.fenceIfSuperseded(report)
+		c.fenceIfSuperseded(member, report)
 		c.replaceMember(member, report)
 	}
 }
