@@ -67,3 +67,8 @@ The first change removed the limit of one minute, which a review found weaker th
 `TestListingRemovesTheTombstonesThatItMeets` outlasted its minute once, under the race detector at a load average of 100 to 220 on 32 cores. The first guess was a compaction that
 leaves too few tombstones to start another, but 335 traced runs all ended with none. On a third of a core, the first compaction took 13 s. The test no longer runs beside the
 package's other tests. Its limit is unchanged.
+
+## A disk that stalls for 8 s fails a test with one replica
+
+`TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed` failed once at a load average above 100, beside several other clusters. All three data nodes were marked slow, and a GET got 503 because the
+only holder of its blob did not answer within 8 s. The test is unchanged, so it still depends on a disk that answers.

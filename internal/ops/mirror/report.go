@@ -72,10 +72,10 @@ func (m *mirror) registerTargets(
 func (m *mirror) commitReport(ctx context.Context, report model.MirrorReport) error {
 	result, err := m.Index.Commit(ctx, indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{
 		Report: report, UsesSourceClock: m.queue.clock.hasSourceTime(),
-		RepeatsErasure: report.ErasedUntil <= m.reportedErasedUntil,
+		RepeatsErasure: report.ErasedUntil <= m.reportedErasedUntil.Load(),
 	}})
 	if err == nil {
-		m.reportedErasedUntil = report.ErasedUntil
+		m.reportedErasedUntil.Store(report.ErasedUntil)
 	}
 	m.queue.clock.recordSourceTime(result.ModifiedAt)
 	if code := model.CodeOf(err); code == model.CodeInvalidRequest || code == model.CodeInvalidArgument {
