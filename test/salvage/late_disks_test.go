@@ -86,3 +86,41 @@ func TestDroppedObjectKeepsTheBlobsThatTheEarlyDisksHold(t *testing.T) {
 	c.copyBackKeys(objects)
 	c.photos.RequireObjects(objects)
 }
+
+// The copy back links the backup's salvaged copies, whose blobs are collected, and writes their receipts.
+func TestLateDiskReturnsTheReencryptionOfADroppedCopy(t *testing.T) {
+	t.Parallel()
+	for _, reencryptedBucket := range []string{"photos", "salvaged-photos"} {
+		t.Run(reencryptedBucket, func(t *testing.T) {
+			c := startUnreplicatedCluster(t, 1)
+			firstBackup := c.takeBackup()
+			objects := c.photos.PutRandomObjects("photo", 30, 100)
+			c.wipeMembers()
+			c.Run("restore", firstBackup)
+			c.WaitUntilSettled()
+			c.runSalvage(0)
+			secondBackup := c.takeBackup()
+			if reencryptedBucket == "photos" {
+				c.Run("finish-restore")
+			}
+			c.Run("data-key", "rotate", "--now")
+			c.runReencryption()
+			c.Run("finish-restore")
+			c.AddNodes(harness.RoleData, 1)
+			c.WaitUntilSettled()
+			c.WaitForCollection("data-1")
+			harness.WaitUntil(t, func() error { return c.checkCopyCount(30) })
+			c.Kill("data-2")
+			c.wipeMembers()
+			c.Run("restore", secondBackup)
+			c.Run("finish-restore")
+
+			c.startLateDisks("data-2")
+			c.Run("finish-restore")
+			c.copyBackKeys(objects)
+			c.Run("open")
+			c.WaitForReadiness("gateway-1")
+			c.photos.RequireObjects(objects)
+		})
+	}
+}

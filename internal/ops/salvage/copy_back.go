@@ -390,7 +390,7 @@ func (c *copier) removeCopiedUploads(
 			salvagedKey := formatReceiptKey(salvagedPrefix, name.Bucket, name.Key, findHeader(upload, idHeader))
 			receipts = append(receipts,
 				model.Object{Key: formatCopiedKey(name, upload)}, model.Object{Key: salvagedKey},
-				model.Object{Key: formatOriginKey(name, getOriginID(upload), c.chain[len(c.chain)-1])})
+				buildOriginReceipt(name, upload, c.chain[len(c.chain)-1]))
 			deletions = append(deletions, buildVersionDeletion(source, upload))
 		}
 	}

@@ -290,8 +290,11 @@ func (s *salvager) salvageUpload(
 	ctx context.Context, found *upload, bucket, key string, cache versionCache,
 ) (isDone bool, err error) {
 	destinationBucket, destinationKey := found.formatDestination(bucket, key)
-	receipts := s.listReceiptKeys(found, bucket, key)
 	name := ObjectName{Bucket: bucket, Key: key}
+	if err := s.markUploadOfDroppedCopy(ctx, found, name); err != nil {
+		return false, err
+	}
+	receipts := s.listReceiptKeys(found, bucket, key)
 	checkedReceipts, writtenReceipts := receipts[:1], slices.Concat(receipts, s.listSealReceiptKeys(found, name))
 	if found.position != "" {
 		checkedReceipts, writtenReceipts = receipts, receipts[:1]

@@ -17,6 +17,9 @@ import (
 // originHeader is that ID in the salvaged copy of a re-encryption, whose idHeader names the re-encryption.
 const originHeader = metadataPrefix + "origin"
 
+// firstBlobHeader has, in an origin receipt, the ID of the first blob of the version that was copied back.
+const firstBlobHeader = metadataPrefix + "first-blob"
+
 // getOriginID takes a salvaged version or its linked receipt.
 func getOriginID(salvaged *model.Object) string {
 	return cmp.Or(findHeader(salvaged, originHeader), findHeader(salvaged, idHeader))
@@ -50,6 +53,33 @@ func ReadOriginID(
 // drop the version while a late disk has its re-encryption.
 func formatOriginKey(name ObjectName, originID string, point indexquery.RestorePoint) string {
 	return formatReceiptKey(originPrefix, name.Bucket, name.Key, fmt.Sprint(originID, "/", point.LastID))
+}
+
+func buildOriginReceipt(name ObjectName, salvaged *model.Object, point indexquery.RestorePoint) model.Object {
+	receipt := model.Object{Key: formatOriginKey(name, getOriginID(salvaged), point)}
+	if len(salvaged.Blobs) > 0 {
+		receipt.Attributes.Headers = []model.Pair{{Name: firstBlobHeader, Value: salvaged.Blobs[0].ID.String()}}
+	}
+	return receipt
+}
+
+// markUploadOfDroppedCopy marks found as dropped if the version that was copied back for its origin has been dropped.
+// A salvaged version from the backup can lack its bytes, so its receipts do not prove that the content exists.
+func (s *salvager) markUploadOfDroppedCopy(ctx context.Context, found *upload, name ObjectName) error {
+	if found.last == nil || found.isDropped() {
+		return nil
+	}
+	if found.belongsToSalvageBucket(name.Bucket) {
+		name.Bucket = findHeader(found.last.Summary, bucketHeader)
+	}
+	chain := s.history.GetChain(s.interruptedRestoreCount)
+	receipt, err := findReceipt(ctx, s.buckets, formatOriginKey(name, found.getOriginID(), chain[len(chain)-1]))
+	if receipt == nil {
+		return err
+	}
+	lastRecord := &found.pieces[len(found.pieces)-1].records[0]
+	lastRecord.isDropped, err = hasReceipt(ctx, s.buckets, droppedPrefix+findHeader(receipt, firstBlobHeader))
+	return err
 }
 
 // isSalvagedFromSameOrigin reports whether the client's upload that found holds has been copied back since the
