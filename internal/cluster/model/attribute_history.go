@@ -32,6 +32,7 @@ type AttributeHistory struct {
 }
 
 // FormerAttributes are the tags and the ACL of a version from SetAt, which is zero for the first, until ReplacedAt.
+// SetAt exceeds ReplacedAt if the clock of the first change was fast, or that of a later one was slow.
 type FormerAttributes struct {
 	SetAt, ReplacedAt int64
 	Tags              []Pair
@@ -48,15 +49,15 @@ func (o *Object) RecordAttributeChange(changedAt int64, newTags []Pair, keepsFor
 		history = *o.History
 	}
 	replaced := FormerAttributes{
-		SetAt: min(history.ChangedAt, changedAt), ReplacedAt: changedAt,
+		SetAt: history.ChangedAt, ReplacedAt: changedAt,
 		Tags: o.Attributes.Tags, IsPublic: o.Attributes.IsPublic,
 	}
 	history.ChangedAt, history.Former = replaced.ReplacedAt, slices.Clone(history.Former)
-	// The earlier changes preceded this one, so a later time comes from a faster clock.
+	// The earlier changes preceded this one, so no state was replaced later. SetAt keeps the contradicting time.
 	history.SealedTagRemovedAt = min(history.SealedTagRemovedAt, changedAt)
 	for index := range history.Former {
 		former := &history.Former[index]
-		former.SetAt, former.ReplacedAt = min(former.SetAt, changedAt), min(former.ReplacedAt, changedAt)
+		former.ReplacedAt = min(former.ReplacedAt, changedAt)
 	}
 	history.trackSealedTags(o.Attributes.Tags, newTags, history.ChangedAt)
 	if keepsFormer {
@@ -67,6 +68,9 @@ func (o *Object) RecordAttributeChange(changedAt int64, newTags []Pair, keepsFor
 		durations := make([]int64, len(history.Former))
 		for index, former := range history.Former {
 			durations[index] = former.ReplacedAt - max(former.SetAt, o.GetWriteTime())
+			if former.SetAt > former.ReplacedAt {
+				durations[index] = former.SetAt - former.ReplacedAt // HasInvertedTimesAt needs this state.
+			}
 		}
 		shortest := slices.Index(durations, slices.Min(durations))
 		history.Former = slices.Delete(history.Former, shortest, shortest+1)
@@ -138,6 +142,14 @@ func (o *Object) FindAttributesAt(targetTime int64) (attributes Attributes, repl
 		}
 	}
 	return attributes, 0, false
+}
+
+// HasInvertedTimesAt reports whether a change from after targetTime precedes one that is dated at or before it. Either
+// clock may have been wrong, unless the first time is still after now. h may be nil.
+func (h *AttributeHistory) HasInvertedTimesAt(targetTime, now int64) bool {
+	return h != nil && slices.ContainsFunc(h.Former, func(former FormerAttributes) bool {
+		return former.ReplacedAt <= targetTime && targetTime < former.SetAt && former.SetAt <= now
+	})
 }
 
 // GetTagsReplacedAt returns when the oldest removed tags in h or in the blobs were replaced, or zero. h may be nil.

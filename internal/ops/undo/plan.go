@@ -71,6 +71,23 @@ func planChange(history indexread.KeyHistory, targetTime int64, undoesOnlyDelete
 	return planned
 }
 
+// hasInvertedTimesAt is model.AttributeHistory.HasInvertedTimesAt for versions, before indexread.ApplyWriteTimes.
+// With undoesOnlyDeletes, the times matter only if a delete marker is dated at or before targetTime.
+func hasInvertedTimesAt(history indexread.KeyHistory, targetTime, now int64, undoesOnlyDeletes bool) bool {
+	hasEarlierSuccessor := false
+	for _, version := range history {
+		switch writeTime := version.ModifiedAt - version.Origin.TimeOffset; {
+		case undoesOnlyDeletes && !version.IsDeleteMarker && !hasEarlierSuccessor:
+			return false
+		case writeTime <= targetTime:
+			hasEarlierSuccessor = true
+		case hasEarlierSuccessor && writeTime <= now:
+			return true
+		}
+	}
+	return false
+}
+
 // followsRemovedVersion reports whether successor replaced another state than source, which is nil for no object.
 func followsRemovedVersion(successor, source *indexquery.ListedObject) bool {
 	if source == nil {

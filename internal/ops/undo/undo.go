@@ -109,6 +109,10 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 }
 
 func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) error {
+	invertedKeys, now := map[string]bool{}, time.Now().UnixMilli()
+	for _, history := range keys {
+		invertedKeys[history[0].Key] = hasInvertedTimesAt(history, u.Time.UnixMilli(), now, u.UndoesOnlyDeletes)
+	}
 	indexread.ApplyWriteTimes(keys)
 	undatedKeys, laterUploadKeys, inProgressKeys, err := u.applyUploadTimes(ctx, keys)
 	if err != nil {
@@ -120,7 +124,8 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 		// An operator cannot repeat a lost delete or change of attributes that a later upload has followed.
 		mayLackChange := planned.source != nil && laterUploadKeys[planned.newest.Key] &&
 			!u.report.RestoredAt.IsZero() && !u.AssumesNoLostChanges
-		if mayLackChange || undatedKeys[planned.newest.Key] || u.hasRepeatedDelete(history, planned.source) {
+		if mayLackChange || undatedKeys[planned.newest.Key] || invertedKeys[planned.newest.Key] ||
+			u.hasRepeatedDelete(history, planned.source) {
 			planned.action = ActionUnknown
 		}
 		if inProgressKeys[planned.newest.Key] && (planned.action == "" || !u.AssumesNoLostChanges) {
@@ -318,6 +323,7 @@ func (u *undoer) selectAttributes(planned *change, source *model.Object) model.A
 	// The removed version that hid a promoted source may be the one of that time.
 	planned.isSourceUncertain = source.PromotedAt > u.Time.UnixMilli()
 	attributes, replacedAt, isKnown := source.FindAttributesAt(u.Time.UnixMilli())
+	isKnown = isKnown && !source.History.HasInvertedTimesAt(u.Time.UnixMilli(), time.Now().UnixMilli())
 	if !isKnown || (replacedAt != 0 && !u.report.RestoredAt.IsZero()) {
 		planned.hasUnknownAttributes, attributes = true, source.Attributes
 		attributes.IsPublic = false

@@ -50,11 +50,12 @@ func (i singleKeyIndex) runUndo(t *testing.T, target time.Time) (action Action, 
 }
 
 func TestUndoUsesTheWriteTimeOfAVersionWithARaisedDate(t *testing.T) {
+	futureTime := time.Now().Add(time.Hour).UnixMilli()
 	for _, isDeleteMarker := range []bool{false, true} {
-		origin := model.VersionOrigin{IsKnown: true, Predecessor: 1, TimeOffset: 7000}
+		origin := model.VersionOrigin{IsKnown: true, Predecessor: 1, TimeOffset: futureTime - 2000}
 		index := singleKeyIndex{history: indexread.KeyHistory{
-			{Version: 2, ModifiedAt: 9000, Origin: origin, IsDeleteMarker: isDeleteMarker},
-			{Version: 1, ModifiedAt: 8000},
+			{Version: 2, ModifiedAt: futureTime, Origin: origin, IsDeleteMarker: isDeleteMarker},
+			{Version: 1, ModifiedAt: futureTime},
 		}}
 		for _, targetTime := range []int64{3000, 8500} {
 			action, _ := index.runUndo(t, time.UnixMilli(targetTime))
@@ -77,4 +78,32 @@ func TestUndoOfAVersionFromAFastClockIsReversible(t *testing.T) {
 	})
 	action, _ = index.runUndo(t, report.ReversalTime)
 	require.Equal(t, ActionUndelete, action)
+}
+
+// Version 2 may come from a fast clock, or version 3 from a slow one.
+func TestKeyIsUnknownBetweenInvertedWriteTimes(t *testing.T) {
+	for _, isDeleteMarker := range []bool{false, true} {
+		origin := model.VersionOrigin{IsKnown: true, Predecessor: 2, TimeOffset: 7000}
+		index := singleKeyIndex{history: indexread.KeyHistory{
+			{Version: 3, ModifiedAt: 9000, Origin: origin, IsDeleteMarker: isDeleteMarker},
+			{Version: 2, ModifiedAt: 8000}, {Version: 1, ModifiedAt: 1000},
+		}}
+		for targetTime, expected := range map[int64]Action{2000: ActionUnknown, 7999: ActionUnknown, 8000: ""} {
+			action, _ := index.runUndo(t, time.UnixMilli(targetTime))
+			require.Equal(t, expected, action, "isDeleteMarker=%t targetTime=%d", isDeleteMarker, targetTime)
+		}
+	}
+}
+
+func TestAttributesAreUnknownBetweenInvertedChangeTimes(t *testing.T) {
+	source := &model.Object{ModifiedAt: 1000}
+	source.RecordAttributeChange(8000, nil, true)
+	for offset := range int64(2 * model.MaxFormerAttributesCount) {
+		source.RecordAttributeChange(2000+offset, nil, true)
+		for targetTime, expected := range map[int64]bool{1500: false, 5000: true, 8000: false} {
+			var planned change
+			(&undoer{Options: Options{Time: time.UnixMilli(targetTime)}}).selectAttributes(&planned, source)
+			require.Equal(t, expected, planned.hasUnknownAttributes, "offset=%d targetTime=%d", offset, targetTime)
+		}
+	}
 }
