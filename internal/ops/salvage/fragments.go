@@ -22,6 +22,10 @@ import (
 // own. It lacks metadataPrefix, so it survives if another restore salvages the fragment itself.
 const descriptorHeader = "x-amz-meta-fragment-descriptor"
 
+// copiesHeader has the result of listCopyNames for a fragment, unless its request has failed. Collection removes those
+// copies, and they still count if a late disk has another.
+const copiesHeader = metadataPrefix + "copies"
+
 // formatOrigin names the multipart upload, or else the request, that wrote a blob.
 func formatOrigin(descriptor *seal.Descriptor) string {
 	if descriptor.Upload != 0 {
@@ -120,15 +124,16 @@ func (s *salvager) readFragments(
 	return stored, nil
 }
 
-// addFragments appends to pieces the fragments whose original blobs the search has not found.
+// addFragments appends to pieces the fragments whose original blobs the search has not found. The pieces of the
+// other fragments get the copies in copiesHeader.
 func (s *salvager) addFragments(pieces []*piece, stored storedFragments) []*piece {
 	if len(stored.versions) == 0 {
 		return pieces
 	}
-	isFound := map[string]bool{}
+	piecesByID := map[string]*piece{}
 	for _, found := range pieces {
 		if found.descriptor != nil {
-			isFound[newFragment(found).id] = true
+			piecesByID[newFragment(found).id] = found
 		}
 	}
 	for origin, versions := range stored.versions {
@@ -137,7 +142,11 @@ func (s *salvager) addFragments(pieces []*piece, stored storedFragments) []*piec
 				continue
 			}
 			added := &piece{records: make([]record, 1), descriptor: decodeFragmentDescriptor(version.Attributes)}
-			if added.descriptor == nil || formatOrigin(added.descriptor) != origin || isFound[newFragment(added).id] {
+			if added.descriptor == nil || formatOrigin(added.descriptor) != origin {
+				continue
+			}
+			if found := piecesByID[newFragment(added).id]; found != nil {
+				s.addNamedCopies(found, strings.Fields(findHeader(version, copiesHeader)))
 				continue
 			}
 			for _, ref := range version.Blobs {
@@ -148,6 +157,21 @@ func (s *salvager) addFragments(pieces []*piece, stored storedFragments) []*piec
 		}
 	}
 	return pieces
+}
+
+// markFailedFragments sets upload.failure of each fragment whose request has a failure record among pieces.
+func markFailedFragments(uploads []*upload, pieces []*piece) {
+	failures := map[uint64]model.Code{}
+	for _, found := range pieces {
+		if found.descriptor != nil && found.descriptor.Failure != "" {
+			failures[found.descriptor.Transfer] = found.descriptor.Failure
+		}
+	}
+	for _, found := range uploads {
+		if descriptor := found.pieces[0].descriptor; found.position != "" && descriptor != nil {
+			found.failure = failures[descriptor.Transfer]
+		}
+	}
 }
 
 // removeFragments runs once the whole upload is salvaged, so that a DELETE of the object erases all of its bytes.

@@ -8,6 +8,7 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 )
 
 // The value of incompleteHeader lists the copies that salvage has found, because collection may remove them before a
@@ -17,11 +18,27 @@ import (
 func (s *salvager) listCopyNames(found *upload) (names []string) {
 	for _, stored := range found.pieces[len(found.pieces)-1].records {
 		for _, id := range stored.Nodes {
-			names = append(names, fmt.Sprintf("%s@%x", stored.Ref.ID, uint64(s.placementMap.GetNode(id).Disk)))
+			names = append(names, formatCopyName(stored.Ref.ID, s.placementMap.GetNode(id)))
 		}
 	}
 	slices.Sort(names)
 	return names
+}
+
+func formatCopyName(id model.BlobID, node *ring.Node) string {
+	return fmt.Sprintf("%s@%x", id, uint64(node.Disk))
+}
+
+// addNamedCopies appends to the records of found the nodes in names, which is an earlier result of listCopyNames.
+func (s *salvager) addNamedCopies(found *piece, names []string) {
+	for index := range found.records {
+		stored := &found.records[index]
+		for node := range s.placementMap.Nodes() {
+			if slices.Contains(names, formatCopyName(stored.Ref.ID, node)) && !slices.Contains(stored.Nodes, node.ID) {
+				stored.Nodes = append(slices.Clip(stored.Nodes), node.ID)
+			}
+		}
+	}
 }
 
 // countNamedCopies is upload.countCopies for the results of listCopyNames.

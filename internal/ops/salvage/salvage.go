@@ -25,6 +25,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -256,6 +257,7 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	hasEqualContent := func(first, second *upload) bool { return s.hasEqualContent(ctx, first, second) }
 	uploads := assembleUploads(pieces, s.report.Lineage, hasEqualContent)
 	uploads = removeReencryptedUnsealed(uploads, indexedVersions, hasEqualContent)
+	markFailedFragments(uploads, pieces)
 	for _, found := range uploads {
 		// Uploads with equal content match the same version, although each has become a separate one.
 		versions, err := s.findResealedVersions(ctx, found, unmatchedVersions)
@@ -425,6 +427,10 @@ func (s *salvager) writeUpload(
 		found.insufficientCopies = s.listCopyNames(found)
 	}
 	version := found.buildVersion(destination.ID, bucketName, destinationKey)
+	if found.position != "" && found.failure == "" {
+		names := strings.Join(s.listCopyNames(found), " ")
+		version.Attributes.Headers = setHeader(version.Attributes.Headers, copiesHeader, names)
+	}
 	if found.isDropped() {
 		markDroppedVersion(&version.Attributes, found.formatDropID(s.report.Lineage))
 	}
