@@ -72,7 +72,7 @@ func fillPartChecksums(version salvage.Version) error {
 func (s *objectStore) ReplaceBlobs(
 	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader, origin salvage.UploadOrigin,
 ) error {
-	firstWrittenAt, err := salvage.ReadEffectiveTime(ctx, s.index, bucket.Name, version)
+	firstWrittenAt, timeOffset, err := salvage.ReadEffectiveTime(ctx, s.index, bucket.Name, version)
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (s *objectStore) ReplaceBlobs(
 		return err
 	}
 	return s.writers.ReplaceBlobs(ctx, bucket, version, content, seal.Descriptor{
-		IsSalvageCopy: salvage.HoldsCopies(bucket), FirstWrittenAt: firstWrittenAt.UnixMicro(),
+		IsSalvageCopy: salvage.HoldsCopies(bucket), FirstWrittenAt: firstWrittenAt.UnixMicro(), OverdueTime: timeOffset,
 		ReplacedSalt: origin.Salt, ReplacedSalvageID: origin.SalvageID, OriginID: originID,
 	})
 }

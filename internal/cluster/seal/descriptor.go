@@ -44,7 +44,8 @@ type Descriptor struct {
 	// RequestAge is how many milliseconds before WrittenAt the request of an object's last blob had arrived.
 	RequestAge int64 `cbor:"9,keyasint,omitempty"`
 	// OverdueTime is how many milliseconds before WrittenAt that request's deadline had passed (invariant I6).
-	// It cannot have taken effect after a request that arrived since.
+	// It cannot have taken effect after a request that arrived since. With ResealedVersion, it is how many
+	// milliseconds before FirstWrittenAt a version with a raised date was written.
 	OverdueTime int64 `cbor:"10,keyasint,omitempty"`
 	// RecordsFailure means that the gateway stores a further blob if the request fails. That blob has no content,
 	// the same Transfer, and the request's error as its Failure. Both fields need model.Format4.

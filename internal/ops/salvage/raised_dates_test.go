@@ -1,13 +1,16 @@
 package salvage
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
 	"photostore/test/knownbug"
 )
 
@@ -47,4 +50,39 @@ func TestKnownBugReencryptionOfAFutureDateFollowsItsOverwrite(t *testing.T) {
 	}
 	require.NoError(t, checkOrder(1000))
 	knownbug.ExpectFailure(t, checkOrder(9000))
+}
+
+// The backup has a version from a fast gateway. Its overwrite was copied back after a first restore, and only the
+// re-encryption of that copy remains for the second.
+func TestKnownBugSecondRestoreLeavesTheReencryptedOverwriteOfAFutureVersion(t *testing.T) {
+	backupTime := time.Unix(1_000_000, 0)
+	checkCopyBack := func(clockOffset time.Duration) error {
+		found := newObject(&seal.Descriptor{
+			ResealedVersion: 200, FirstWrittenAt: backupTime.Add(5 * time.Minute).UnixMicro(), Summary: &model.Object{},
+		}, []*piece{{records: []record{{}}}})
+		upload := &model.Object{Version: 101, Attributes: found.buildVersion(1, "photos", "photo").Attributes}
+		state := replay{
+			targetKey: targetKey{lastRestoredID: 100, completeUntil: backupTime},
+			newest:    &model.Object{Version: 1, ModifiedAt: backupTime.Add(clockOffset).UnixMilli()},
+		}
+		if state.precedesNewestVersion(upload) {
+			return errors.New("the overwrite counts as older than the backup's version")
+		}
+		return nil
+	}
+	require.NoError(t, checkCopyBack(0))
+	knownbug.ExpectFailure(t, checkCopyBack(10*time.Minute))
+}
+
+// The overwrite wrote its blob at 1990, and was committed at 2000. Only its predecessor is re-encrypted afterwards.
+func TestKnownBugLaterReencryptionOfAFutureDateFollowsItsOverwrite(t *testing.T) {
+	page := &indexquery.ObjectPage{
+		Objects: []indexquery.ListedObject{{Version: 2, ModifiedAt: 9000}, {Version: 1, ModifiedAt: 9000}},
+		Origins: []model.VersionOrigin{{TimeOffset: 7000}, {}},
+	}
+	var violation error
+	if orderedAt := computeWriteTime(&model.Object{Version: 1, ModifiedAt: 9000}, page); orderedAt >= 1990 {
+		violation = fmt.Errorf("salvage orders the re-encryption at %d, after the blob of its overwrite", orderedAt)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

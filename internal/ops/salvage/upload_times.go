@@ -37,31 +37,32 @@ func ReadUploadTimes(
 	return uploadTimes, err
 }
 
-// ReadEffectiveTime returns the time by which salvage orders version among the uploads of its key. If CopyBack has
-// created version, that is the time of the client's upload.
+// ReadEffectiveTime returns the date of version, or the time of the client's upload if CopyBack has created it.
+// The copy back compares that with the backup's dates. Salvage orders version timeOffset milliseconds earlier.
 func ReadEffectiveTime(
 	ctx context.Context, index *metaclient.Client, bucketName string, version *model.Object,
-) (time.Time, error) {
+) (_ time.Time, timeOffset int64, _ error) {
 	key := formatLinkedKey(ObjectName{Bucket: bucketName, Key: version.Key}, version.Version)
 	receipt, err := findReceipt(ctx, newBucketCache(index), key)
 	if err != nil {
-		return time.Time{}, err
+		return time.Time{}, 0, err
 	}
 	if receipt != nil && !getWrittenAt(receipt).IsZero() {
-		return getEffectiveAt(receipt), nil
+		return getWrittenAt(receipt), getOverdueTime(receipt).Milliseconds(), nil
 	}
+	date := time.UnixMilli(version.ModifiedAt)
 	bucket, err := indexread.FindBucket(ctx, index, bucketName)
 	if bucket == nil || bucket.Versioning == model.VersioningOff {
-		return time.UnixMilli(version.GetWriteTime()), err
+		return date, version.ModifiedAt - version.GetWriteTime(), err
 	}
 	result, _, err := indexread.RunQuery(ctx, index, indexquery.Query{ListObjects: &indexquery.ListObjectsQuery{
 		Range:       indexquery.ListRange{Bucket: bucket.ID, Prefix: version.Key, Limit: maxSuccessorCount},
 		AllVersions: true, IncludesOrigins: true,
 	}})
 	if err != nil {
-		return time.Time{}, err
+		return time.Time{}, 0, err
 	}
-	return time.UnixMilli(computeWriteTime(version, result.Objects)), nil
+	return date, version.ModifiedAt - computeWriteTime(version, result.Objects), nil
 }
 
 // maxSuccessorCount bounds the listing for each version of a key with a long history.
