@@ -21,7 +21,8 @@ Without a restore point of format 4, the check also fell back on the current map
 **Cost:** `--wiped-unknown-disks` is also needed for a disk that joined after the backup, returned, and was then retired and forgotten. After `init --adopt`, or a backup from before format 4,
 that holds for every forgotten disk of the lost index.
 
-**Limits, from reading:** the branches of a forked log share one lineage, so the check cannot tell two disks apart that got the same ID on different branches. Release 0.3.0 records no IDs on the disks.
+**Limits, from reading:** the branches of a forked log share one lineage, so the check cannot tell two disks apart that got the same ID on different branches
+(`TestKnownBugErasureCheckMissesADiskWhoseIDBothBranchesAssigned`). Release 0.3.0 records no IDs on the disks.
 
 ## Test
 

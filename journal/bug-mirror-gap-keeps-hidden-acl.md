@@ -10,6 +10,6 @@
 
 **Cost.** At such a destination, a change of the tags in the gap also causes an upload. After a first start with a hold, that covers every object whose tags have ever changed.
 
-**Rejected.** An upload of every private object would copy a whole bucket after each gap. A change before format 4 is therefore still missed.
+**Rejected.** An upload of every private object would copy a whole bucket after each gap. A change before format 4 is therefore still missed (`TestKnownBugGapBeforeFormat4KeepsAHiddenGrant`).
 
 **Test.** `TestGapUploadsAChangedObjectIfACLsAreDisabled`.

@@ -20,7 +20,7 @@ Requiring the MD5 digest would refuse stores that encrypt with KMS, and requirin
 
 **Cost:** none if the destination sends a request ID. Otherwise two more reads for each delete and each change of the ACL or the tags, and one for a PUT whose ETag is no MD5 digest.
 
-**Limit:** a page that carries `x-amz-request-id` passes. An empty page with an ETag passes for the upload of an empty object, because a store would give the same responses.
+**Limit:** a page that carries `x-amz-request-id` passes (`TestKnownBugMaintenancePageWithARequestIDCountsAsSuccess`). An empty page with an ETag passes for the upload of an empty object, because a store would give the same responses.
 
 ## Test
 

@@ -11,6 +11,6 @@ the handshake, so 158 handshakes exceeded its 500 ms. Each excluded a gateway fo
 Large writes now skip a gateway that has just failed, unless all have. That shortened [a stop behind a saturated nginx](bug-draining-gateway-skips-confirmation.md)
 from up to 25 s to the time of its slowest upload.
 
-**Cost.** If no gateway answers a connect, the 502 takes 10 s longer. The rate of writes is unchanged.
+**Cost.** If no gateway answers a connect, the 502 takes 10 s longer. The rate of writes is unchanged, because each still needs two connections (`TestKnownBugNginxOpensTwoConnectionsForEachWrite`).
 
 **Test.** `TestNginxSendsASmallWriteAfterSlowTLSHandshakes`.

@@ -12,7 +12,7 @@ a re-encryption and a copy onto itself did not record the parts.
 so 10,000 parts need no larger descriptor. If the client named the algorithm only at the completion, salvage reads the parts twice to compute their checksums.
 The summary of a salvaged copy keeps the MD5 of the body, by which a later salvage matches the single-part copies of release 0.3.0.
 
-**Limit.** If the only remaining blobs are a copy or re-encryption that release 0.3.0 wrote, no disk has the parts, and the object returns as one part.
+**Limit.** If the only remaining blobs are a copy or re-encryption that release 0.3.0 wrote, no disk has the parts, and the object returns as one part (`TestKnownBugMultipartObjectThatFormat3RewroteReturnsAsOnePart`).
 The [version ID](bug-salvage-changes-version-ids.md) still changes.
 
 **Test.** `TestRestoreKeepsTheETagPartsAndChecksumOfAMultipartObject` in `test/salvage`, for each of the four kinds of blobs.

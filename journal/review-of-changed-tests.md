@@ -88,3 +88,28 @@ Sending the FIN with the last bytes still missed it in 12 of 120. With 250,000 b
 - CI has HAProxy 2.6, so it does not reach the assertions of `TestKnownBugHAProxyReadsTheRestOfAnUploadWhoseGatewayDied` for HAProxy 3.0.
 - 17a18a2 gave up part of the rollback check for availability, and its tests followed. A witness round waits for a second rack only until `witnessSpreadTimeout`,
   and a restarted group serves with two of three data nodes silent. `TestKnownBugRollbackIsUnnoticedIfBothWitnessesStayDown` shows the loss that this allows.
+
+## Review of the tests that changed from 1ac15efa to d07963d1
+
+A developer who wrote none of the changes read each existing test that was changed or removed.
+
+| Change | Verdict |
+| --- | --- |
+| Eight expected failures became ordinary tests: three of `check-erased`, two of `undo`, the late disk, the stopped mirror and the acknowledged PUT | As strict: the same steps and checks |
+| `TestThirdRestoreReturnsAReencryptedUploadOnce` | As strict: the expected failure moved with its body |
+| The mirror's expected failures for a step of both clocks, a full destination and a gap during a hold | Stricter: they add a reboot, restarts and the lag, and a control |
+| `TestUploadThatOutlastsTheListenersIsConfirmed` | Stricter: it requires `errUnconfirmed`. No confirmation is sent, so its shorter timeout changes no result |
+| `TestDrainingGatewayCountsAnUnconfirmedBodyAsDelay` was removed | Right: it required 200 for an unconfirmed upload, which was the bug. Three tests require a confirmation or a refusal |
+| `TestAcceptanceCoversOnlyListedChanges` blocks uploads instead of answering 503 | As strict: it still asserts that the comparison runs at the acceptance. A 503 no longer prolongs that |
+| The fakes of `undo` state `RestoreBackup` | Weaker: the bounds of a restore of unknown kind lost their test. `TestAssumptionOfNoLostChangesKeepsTheBoundsOfARestoreOfUnknownKind` covers them again |
+| `TestUpgradeIsNotTakenForTheEndOfAnEarlierRestore` has a write after the restore | Narrower by design: without such a write `undo` now treats the time as lost, which `TestAssumptionOfNoLostChangesCoversOnlyTheUnrecordedPeriods` asserts |
+| The mirror's mock stores send a request ID | Weaker: the mocks no longer covered a store without one. `TestDestinationWithoutRequestIDsGetsEveryChange` does, for uploads and deletes |
+| The mirror's mock index applies `RepeatsErasure` | As strict: `TestOnlyANewPassRaisesAMirrorsErasure` checks the real index for the same rule |
+| `TestKnownBugUndoAfterARestoreKeepsAnUploadThatWasInProgress` | Stricter: one more assertion |
+| `HashObjectName`, `ApplyWriteTimes`, `pauseProxy`, `pauseAttemptTimeout`, `waitForFenceState` | As strict: they follow the product's code, or generalize a helper |
+| The new test of an old backup's empty object retires the stopped node before `finish-restore` | An easier setup with the same assertions. Only its `salvage` case covers a node that is down and not retired |
+
+### Two inconclusive histories
+
+The checker of the independent test of the core had exhausted its 1,000,000 steps on two histories with 357 requests, 38 of them writes without a definite answer.
+With 15,000,000 steps it found a legal order for both, with the rule on abandoned writes in force.

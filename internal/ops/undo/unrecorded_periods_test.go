@@ -57,3 +57,22 @@ func TestAssumptionOfNoLostChangesCoversOnlyTheUnrecordedPeriods(t *testing.T) {
 	}
 	require.Error(t, checkTimeIsLost(t, index, 8000), "the upgrade followed the restore")
 }
+
+func TestAssumptionOfNoLostChangesKeepsTheBoundsOfARestoreOfUnknownKind(t *testing.T) {
+	backup := []indexquery.RestorePoint{{Time: 2000}}
+	for name, index := range map[string]Index{
+		"unfinished": restoredIndex{points: backup},
+		"slow clock": slowRestoreIndex{settings: model.Settings{CollectionResumedAt: 3000, RestoreEndedAt: 4000}},
+		"earlier": restoredIndex{
+			points:   []indexquery.RestorePoint{{Time: 2000}, {Time: 5000, PreviousFinishedAt: 3000}},
+			settings: model.Settings{CollectionEnabled: true, CollectionResumedAt: 9000},
+		},
+	} {
+		for targetTime, isLost := range map[int64]bool{1500: false, 2500: true, 9500: name == "unfinished"} {
+			u := undoer{Options: Options{Time: time.UnixMilli(targetTime), AssumesNoLostChanges: true}, index: index}
+			restoredAt, err := u.readRestoreTime(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, isLost, !restoredAt.IsZero(), "%s, targetTime=%d", name, targetTime)
+		}
+	}
+}
