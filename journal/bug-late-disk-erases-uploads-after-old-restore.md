@@ -17,6 +17,8 @@ A node sets the flag when it loads a checkpoint of such a release that has a res
 Taking the flag from the index's settings was rejected: a disk that is down from before its upgrade until after `finish-restore` never sees them.
 
 **Cost:** a disk that is upgraded after a finished restore, but before its first sweep in that lineage, asks for a `finish-restore` that it does not need.
+The independent test of the fixes saw that also for a disk that had joined under 0.3.0 while collection was off. Its checkpoint has the same fields,
+so this stays. `collection on` cleared the flag, and no object changed.
 
 ## Test
 

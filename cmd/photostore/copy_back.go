@@ -79,7 +79,11 @@ func (c *copyBackCommand) Run(ctx context.Context) error {
 func runCopyBack(
 	ctx context.Context, client *metaclient.Client, options salvage.CopyBackOptions, listing io.Writer,
 ) (*salvage.CopyBackReport, error) {
-	if err := waitForFormat(ctx, client, model.NewestFormat); err != nil {
+	minFormat := model.NewestFormat
+	if options.IsDryRun {
+		minFormat = model.Format3
+	}
+	if err := waitForFormat(ctx, client, minFormat); err != nil {
 		return nil, err
 	}
 	options.IsPublicByPolicy = isPublicByPolicy

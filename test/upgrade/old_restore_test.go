@@ -3,6 +3,7 @@ package upgrade
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -155,6 +156,13 @@ func TestRestoreReturnsAReencryptedUploadOfFormat1Once(t *testing.T) {
 	waitForNewestFormat(t, cluster)
 	cluster.Run("data-key", "reencrypt")
 
+	restoreAndOpen(cluster, backup)
+	photos.RequireObject("photo", content)
+	require.Len(t, harness.ListVersions(t, photos), 1)
+}
+
+// restoreAndOpen restores backup under this release, and finishes the restore before it admits clients.
+func restoreAndOpen(cluster *harness.Cluster, backup string) {
 	restartWithEmptyMembers(cluster)
 	cluster.Run("restore", backup)
 	cluster.Start(cluster.ListNames(harness.RoleData, harness.RoleGateway)...)
@@ -162,6 +170,43 @@ func TestRestoreReturnsAReencryptedUploadOfFormat1Once(t *testing.T) {
 	cluster.Run("finish-restore")
 	cluster.Run("open")
 	cluster.WaitForReadiness(cluster.ListNames(harness.RoleGateway)...)
-	photos.RequireObject("photo", content)
-	require.Len(t, harness.ListVersions(t, photos), 1)
+}
+
+func TestRestoreKeepsAVersionDespiteARepeatedUploadOrAPartOfFormat1(t *testing.T) {
+	cluster, _ := startClusterOfFormat(t, model.Format1)
+	photos, backup := cluster.CreateVersionedBucket("photos"), filepath.Join(t.TempDir(), "backup")
+	putTypedObject := func() {
+		_, err := photos.Client.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: &photos.Name, Key: new("repeated"), Body: strings.NewReader("photo"), ContentType: new("image/png"),
+		})
+		require.NoError(t, err)
+	}
+	putTypedObject()
+	content := photos.PutRandomObject("unfinished", 100)
+	upload, err := photos.Client.CreateMultipartUpload(t.Context(),
+		&s3.CreateMultipartUploadInput{Bucket: &photos.Name, Key: new("unfinished")})
+	require.NoError(t, err)
+	cluster.Run("backup", backup)
+	cluster.WaitForGracePeriods(1)
+	putTypedObject()
+	_, err = photos.Client.UploadPart(t.Context(), &s3.UploadPartInput{
+		Bucket: &photos.Name, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(2)),
+		Body: strings.NewReader("last part"),
+	})
+	require.NoError(t, err)
+
+	restoreAndOpen(cluster, backup)
+	photos.RequireObject("unfinished", content)
+}
+
+func TestCopyBackDryRunDoesNotWaitForTheUpgrade(t *testing.T) {
+	cluster, oldBinary := startClusterOfFormat(t, model.Format3)
+	backup := filepath.Join(t.TempDir(), "backup")
+	cluster.Dev.Executable = oldBinary
+	cluster.Run("backup", backup)
+	restartWithEmptyMembers(cluster)
+	cluster.Run("restore", backup)
+	cluster.Dev.Executable = harness.GetBinary(t)
+	cluster.Run("copy-back", "--dry-run")
+	require.Equal(t, model.Format3, readFormat(t, cluster))
 }

@@ -8,6 +8,7 @@ import (
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
 	"photostore/test/knownbug"
 )
 
@@ -56,6 +57,42 @@ func TestKnownBugUnsealedOverwriteInTheBackupsGenerationStays(t *testing.T) {
 	point := indexquery.RestorePoint{Generation: 18, Kind: model.RestoreBackup}
 	if outcome := planUnsealedOverwrite(18, point); !outcome.IsCopied() {
 		violation = fmt.Errorf("the outcome of an acknowledged overwrite is %s, expected %s", outcome, OutcomeCopied)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func buildCopyWithSummary(summary *model.Object) *upload {
+	return newObject(&seal.Descriptor{IsSalvageCopy: true, Summary: summary}, []*piece{{records: []record{{}}}})
+}
+
+func TestCopyOfALaterUnsealedUploadIsNoVersionOfTheBackup(t *testing.T) {
+	point := indexquery.RestorePoint{Generation: 18, Kind: model.RestoreBackup, LastID: lastRestoredID}
+	indexed := []*model.Object{{Version: lastRestoredID, ModifiedAt: backupTime, Blobs: []model.BlobRef{{}}}}
+	require.Equal(t, indexed, buildCopyWithSummary(buildUnsealedUpload(18)).listResealedVersions(indexed, point))
+	require.Empty(t, buildCopyWithSummary(buildUnsealedUpload(19)).listResealedVersions(indexed, point))
+}
+
+func TestCopyOfAReencryptionStandsForItsUnsealedUpload(t *testing.T) {
+	countUploads := func(reencryptionID string, indexed ...*model.Object) int {
+		copied := buildCopyWithSummary(&model.Object{Attributes: model.Attributes{
+			Headers: []model.Pair{{Name: reencryptionsHeader, Value: reencryptionID}},
+		}})
+		uploads := append(assembleUnsealed([]*piece{{records: []record{{}}}}, false), copied)
+		return len(removeReencryptedUnsealed(removeReencryptedDuplicates(uploads, nil), indexed,
+			func(_, _ *upload) bool { return true }))
+	}
+	require.Equal(t, 1, countUploads("7-"))
+	require.Equal(t, 2, countUploads("7-ab"), "the re-encryption of a sealed upload")
+	require.Equal(t, 2, countUploads("7-", &model.Object{Version: 7}), "the re-encryption of a version of the backup")
+}
+
+// The multipart upload began after the backup, and stored only its last part. A PUT leaves the same blob.
+func TestKnownBugOnlyUnsealedPartReplacesAVersion(t *testing.T) {
+	var violation error
+	part := assembleUnsealed([]*piece{{records: []record{{}}}}, false)[0]
+	outcome := planUnsealedOverwrite(19, indexquery.RestorePoint{Generation: 18, Kind: model.RestoreBackup})
+	if part.position == "" && outcome.IsCopied() {
+		violation = fmt.Errorf("the outcome of a part is %s, expected a fragment", outcome)
 	}
 	knownbug.ExpectFailure(t, violation)
 }

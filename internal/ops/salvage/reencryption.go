@@ -153,6 +153,9 @@ func excludeVersions(versions, excluded []*model.Object) []*model.Object {
 // listResealedVersions returns those of indexed whose content u may have under another seal. u is then a re-encryption,
 // or the copy that the salvage after a restore to an earlier time has made of their upload.
 func (u *upload) listResealedVersions(indexed []*model.Object, point indexquery.RestorePoint) []*model.Object {
+	if u.last != nil && u.last.IsSalvageCopy && isGenerationAfterBackup(getUploadGeneration(u.last.Summary), point) {
+		return nil // An upload of format 1 has no time, and would match every version with its content.
+	}
 	writtenAt := time.UnixMicro(u.writtenAt).UnixMilli()
 	var original *model.Object
 	for _, version := range slices.Backward(indexed) {

@@ -3,12 +3,13 @@ package salvage
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/seal"
 )
 
 // mayUnsealedUploadUndoChange is mayUndoChange for an upload of format 1, which has a generation but no time.
@@ -16,6 +17,10 @@ func (s *salvager) mayUnsealedUploadUndoChange(
 	ctx context.Context, found *upload, bucketName, key string,
 ) (bool, error) {
 	point := s.findRestorePoint(found)
+	// A last part looks like a whole object if the backup has the parts before it.
+	if mayBePart, err := s.hasRestoredMultipartUpload(ctx, bucketName, key); mayBePart || err != nil {
+		return true, err
+	}
 	isBelowFloor, followsBackup := true, false
 	for _, stored := range found.pieces[0].records {
 		if generation := stored.Ref.ID.GetGeneration(); !stored.IsIndexed {
@@ -45,6 +50,23 @@ func (s *salvager) mayUnsealedUploadUndoChange(
 		}
 	}
 	return false, nil
+}
+
+// hasRestoredMultipartUpload reports whether the backup has an unfinished multipart upload of key.
+func (s *salvager) hasRestoredMultipartUpload(ctx context.Context, bucketName, key string) (bool, error) {
+	bucket, err := s.buckets.findBucket(ctx, bucketName)
+	if bucket == nil || err != nil {
+		return false, err
+	}
+	result, _, err := s.index.Query(ctx, indexquery.Query{ListUploads: &indexquery.ListUploadsQuery{
+		Range: indexquery.ListRange{Bucket: bucket.ID, Prefix: key, Limit: 1},
+	}})
+	if model.CodeOf(err) == model.CodeNoSuchBucket {
+		return false, nil
+	}
+	return err == nil && slices.ContainsFunc(result.Uploads.Uploads, func(oldest model.Upload) bool {
+		return oldest.Key == key && uint64(oldest.ID) <= s.history.GetLastPoint().LastID
+	}), err
 }
 
 // generationHeader has piece.getLastGeneration for an upload of format 1.
@@ -100,10 +122,15 @@ func removeReencryptedUnsealed(
 	uploads []*upload, indexed []*model.Object, hasEqualContent func(first, second *upload) bool,
 ) []*upload {
 	reencryptions := slices.DeleteFunc(slices.Clone(uploads), func(found *upload) bool {
+		ids := found.formatReencryptionIDs()
+		if found.last != nil && found.last.IsSalvageCopy {
+			ids += " " + findHeader(found.last.Summary, reencryptionsHeader)
+		}
 		return found.failure != "" || found.isSuperseded ||
-			!slices.ContainsFunc(found.reencryptions, func(descriptor *seal.Descriptor) bool {
-				return len(descriptor.ReplacedSalt) == 0 && !slices.ContainsFunc(indexed,
-					func(version *model.Object) bool { return version.Version == descriptor.ResealedVersion })
+			!slices.ContainsFunc(strings.Fields(ids), func(id string) bool {
+				versionID, lacksSalt := strings.CutSuffix(id, "-")
+				return lacksSalt && !slices.ContainsFunc(indexed,
+					func(version *model.Object) bool { return fmt.Sprint(uint64(version.Version)) == versionID })
 			})
 	})
 	return slices.DeleteFunc(uploads, func(found *upload) bool {

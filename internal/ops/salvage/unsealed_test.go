@@ -19,6 +19,7 @@ func TestUnsealedUploadThatMayPrecedeADeleteIsSuperseded(t *testing.T) {
 			{Floor: 10, Generation: 18, LastID: lastRestoredID, Kind: model.RestoreBackup},
 		},
 	}}
+	s.buckets = &bucketCache{buckets: map[string]*model.Bucket{"photos": nil}}
 	buildRecord := func(generation model.Generation, copyCount int, isDeleted bool) record {
 		return record{
 			StoredRecord: wire.StoredRecord{Ref: model.BlobRef{ID: model.FirstBlobID(generation)}},
