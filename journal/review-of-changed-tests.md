@@ -89,7 +89,7 @@ Sending the FIN with the last bytes still missed it in 12 of 120. With 250,000 b
 - 17a18a2 gave up part of the rollback check for availability, and its tests followed. A witness round waits for a second rack only until `witnessSpreadTimeout`,
   and a restarted group serves with two of three data nodes silent. `TestKnownBugRollbackIsUnnoticedIfBothWitnessesStayDown` shows the loss that this allows.
 
-## Review of the tests that changed from 1ac15efa to d07963d1
+## Review of the tests that changed from 1ac15efa to 31661ea4
 
 A developer who wrote none of the changes read each existing test that was changed or removed.
 
@@ -108,6 +108,7 @@ A developer who wrote none of the changes read each existing test that was chang
 | `TestKnownBugUndoAfterARestoreKeepsAnUploadThatWasInProgress` | Stricter: one more assertion |
 | `HashObjectName`, `ApplyWriteTimes`, `pauseProxy`, `pauseAttemptTimeout`, `waitForFenceState` | As strict: they follow the product's code, or generalize a helper |
 | The new test of an old backup's empty object retires the stopped node before `finish-restore` | An easier setup with the same assertions. Only its `salvage` case covers a node that is down and not retired |
+| `TestUndoUsesTheWriteTimeOfAVersionWithARaisedDate` uses a date that is still in the future | Narrower by design: once that date has passed, a time between the two writes gives `unknown`, which `TestKeyIsUnknownBetweenInvertedWriteTimes` asserts |
 
 ### Two inconclusive histories
 
