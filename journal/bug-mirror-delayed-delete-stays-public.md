@@ -25,3 +25,11 @@ The independent test of the fixes found that this failed for a key without the r
 ## Test
 
 `TestDelayedCopyIsPrivateIfItsObjectMayHaveBeen` in `internal/ops/mirror`.
+
+## Open cases
+
+The copy stays public during the delay in three cases, each seen on real processes. `TestKnownBugDelayedCopyStaysPublic` shows the first two. No fix was built.
+
+- The removal of the public version promotes a private one, and the key is deleted before the mirror reads it. The log does not say what a removal promotes.
+- The destination has ACLs disabled at the delete, and enables them during the delay.
+- Release 0.3.0 queued the change, so its task looks like that of a plain delete.

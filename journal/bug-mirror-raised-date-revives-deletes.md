@@ -8,6 +8,7 @@
 
 **Fix.** It compares the time of the write. The mirror's other comparisons keep the date: there a later one only causes a download or an upload.
 
-**Limit.** The fast gateway's own write, and a version that its removal promotes, still count as newer than they are.
+**Limit.** The fast gateway's own write, and a version that its removal promotes, still count as newer than they are. Until that date has passed, a hold that begins
+uploads such an object unlisted. This is **open**, and no fix was built: `TestKnownBugRestoredDestinationReceivesAFastGatewaysOldObject`.
 
 **Test.** `TestRestoredDestinationReceivesNoOldObjectWithARaisedDate`.

@@ -11,3 +11,6 @@
 **Cost.** The lag stays at the oldest such time until the last of these retries ends.
 
 **Test.** `TestFullDestinationEndsAComparisonAndKeepsTheLag`.
+
+**Limit.** A reading of the fix found that a retry loses that time if it next fails with another error, also if the overload then returns.
+The key still counts as failed. This is **open**, and no fix was built: `TestKnownBugLagOmitsAnOverloadedRetryAfterAnotherError`.
