@@ -8,6 +8,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
@@ -196,6 +197,9 @@ func TestRestoreKeepsAVersionDespiteARepeatedUploadOrAPartOfFormat1(t *testing.T
 	require.NoError(t, err)
 
 	restoreAndOpen(cluster, backup)
+	head, err := photos.Client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &photos.Name, Key: new("repeated")})
+	require.NoError(t, err)
+	assert.Equal(t, "image/png", *head.ContentType)
 	photos.RequireObject("unfinished", content)
 }
 

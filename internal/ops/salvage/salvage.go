@@ -247,7 +247,11 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	for _, failure := range failures {
 		s.recordFailure(bucket, key, failure)
 	}
-	pieces = append(pieces, s.listRepeatedPieces(records, pieces)...)
+	repeatedPieces, err := s.listRepeatedPieces(records, pieces, indexedVersions)
+	if err != nil {
+		return err
+	}
+	pieces = append(pieces, repeatedPieces...)
 	fragments, err := s.readFragments(ctx, bucket, key, pieces)
 	if err != nil {
 		return err

@@ -103,8 +103,9 @@ func compareSalvagedVersions(a, b *model.Object) int {
 }
 
 // listRepeatedPieces returns the unsealed upload after the backup that collectPieces has left out of pieces, because
-// it has the content of the key's newest version. Without it, an upload between the two would become current.
-func (s *salvager) listRepeatedPieces(records []record, pieces []*piece) []*piece {
+// it has the content of the key's newest version. It lacks the attributes of that version, so it returns only if that
+// has lost a blob, or if an upload between the two would otherwise become current.
+func (s *salvager) listRepeatedPieces(records []record, pieces []*piece, indexed []*model.Object) ([]*piece, error) {
 	point := s.history.GetChain(s.interruptedRestoreCount)[0]
 	omitted := slices.DeleteFunc(slices.Clone(records), func(stored record) bool {
 		return len(stored.Descriptor) > 0 || !isGenerationAfterBackup(stored.Ref.ID.GetGeneration(), point) ||
@@ -113,7 +114,16 @@ func (s *salvager) listRepeatedPieces(records []record, pieces []*piece) []*piec
 			})
 	})
 	repeated, _ := collectPieces(omitted, nil, nil, nil) // The caller has recorded the failures of records.
-	return repeated
+	if len(repeated) == 0 || len(indexed) == 0 || slices.ContainsFunc(pieces, func(other *piece) bool {
+		return other.descriptor == nil && other.isLost(s.report.Lineage) &&
+			other.getLastGeneration() >= point.Generation
+	}) {
+		return repeated, nil
+	}
+	if isMissing, err := s.records.hasMissingBlob(indexed[0].Blobs); !isMissing || err != nil {
+		return nil, err
+	}
+	return repeated, nil
 }
 
 // removeReencryptedUnsealed removes each upload of format 1 whose content a re-encryption among uploads returns. It has
