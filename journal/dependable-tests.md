@@ -72,3 +72,11 @@ package's other tests. Its limit is unchanged.
 
 `TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed` failed once at a load average above 100, beside several other clusters. All three data nodes were marked slow, and a GET got 503 because the
 only holder of its blob did not answer within 8 s. The test is unchanged, so it still depends on a disk that answers.
+
+`TestAPI/OneConcurrentCreationSucceeds` failed in the same run, under the race detector. Losing completions were delayed by over 250 ms, so they got the documented 503 instead of 412. It is unchanged too.
+
+## A rollback's setup had a race
+
+`TestWritesAfterRollbackSurviveReturnOfIntactMember` once found no leader. The member had acknowledged one more entry between the copy of its disk and the leader's kill. So it learned of its
+rollback and became a learner, which rightly left no majority while the third member was down. The test is about a rollback that nobody can detect, so the member now stays paused
+until the kill. Its assertions and limits are unchanged.

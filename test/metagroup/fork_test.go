@@ -73,11 +73,14 @@ func TestWritesAfterRollbackSurviveReturnOfIntactMember(t *testing.T) {
 	cluster.WaitUntilSettled()
 	firstLeader, followers := splitMetadataNodes(cluster)
 	rolledBack, intact := followers[0], followers[1]
-	oldDisk := copyRunningDisk(cluster, rolledBack)
+	// After the copy, the member must acknowledge no entry to firstLeader, which would then detect the rollback.
+	cluster.Pause(rolledBack)
+	oldDisk := cluster.SnapshotDisk(rolledBack)
 
 	clientNames := cluster.ListNames(harness.RoleData, harness.RoleGateway)
 	cluster.Pause(clientNames...)
 	cluster.Kill(firstLeader)
+	cluster.Resume(rolledBack)
 	cluster.WaitForReadiness(followers...)
 	time.Sleep(3 * forkGCGrace)
 	cluster.Kill(followers...)
