@@ -21,3 +21,6 @@ This is **open** (`TestKnownBugCrashDuringAMemberChangeNeedsTheFormerVoters`); s
 The fix needs an upgraded leader: one of release 0.3.0 proposes no empty entry, and answers at once.
 
 **Test.** `TestMajorityOfNewMembersRestartsAfterAChange` and `TestMembershipIsSyncingUntilAMajorityStoresAFurtherEntry`.
+
+**Effect on another test.** With the empty entry, the voters in `TestVotersThatForgotARemovalElectALeader` kept the commit of the removal, so it passed
+with the planted bug "voters forget a removal". It now stalls their disks before that entry, and checks that they restart without the commit. Its assertion is unchanged.

@@ -125,14 +125,25 @@ func TestRemovedMemberDoesNotFenceItself(t *testing.T) {
 // those cannot vote: the removed member has a new ID, and another has lost its disk.
 func TestVotersThatForgotARemovalElectALeader(t *testing.T) {
 	c := newCluster(t, 1, 4)
-	removed, wiped := c.listFollowers()[0], c.listFollowers()[1]
+	leader, followers := c.waitForLeader(), c.listFollowers()
+	removed, wiped, intact := followers[0], followers[1], followers[2]
 	removedID := removed.core.GetReport().ID
-	require.NoError(t, c.removeMember(removed.name))
+	leader.isApplyStalled = true
+	removal := c.submit(leader, func(done replica.ProposalCallback) { leader.core.RemoveMember(removed.name, done) })
+	c.waitUntil("the removal is committed", func() bool { return len(intact.core.GetMembers()) == 3 })
+	// No voter may store the entry that the leader proposes next, because that syncs the commit index.
+	leader.isDiskStalled, wiped.isDiskStalled, intact.isDiskStalled = true, true, true
+	leader.isApplyStalled = false
+	require.NoError(t, c.waitForOutcome(removal))
 	c.waitUntil("the removed node has a new ID", func() bool { return removed.core.GetReport().ID != removedID })
 	c.runTicks(1)
 	c.crash(c.members...)
 	wiped.disk = vfs.NewCrashableMem()
 	c.start(c.members...)
+	for _, voter := range []*member{leader, intact} {
+		require.Len(t, voter.core.GetMembers(), 4, "%s has synced the applied removal", voter.name)
+		require.Empty(t, voter.applies, "%s has synced the commit index of the removal", voter.name)
+	}
 	c.commit(1)
 }
 
