@@ -14,6 +14,8 @@ while a closed restored member answers, because that refusal leaves nothing behi
 
 **Limit.** A former directory that is started beside an opened group stays fenced, because that group may have acknowledged writes.
 `member resolve`, `finish-restore` and `open` then returned all objects. If the data nodes have seen the abandoned restore, the former group
-waits for them and serves nothing, as it did before the fence existed. It then takes `backup --allow-stale` and a second restore.
+waits for them and serves nothing, as it did before the fence existed. It then takes `backup --allow-stale` and a second restore,
+which returned 10 of 10 objects. A sole member stops waiting, but the data nodes and the gateway refuse its lineage, and its log grew by about 300 entries a second.
+This is **open**, and no fix was built: `TestKnownBugFormerGroupServesNothingAfterAnAbandonedRestore`.
 
 **Test.** `TestFormerDirectoriesServeAfterARestoreThatWasNeverOpened`.
