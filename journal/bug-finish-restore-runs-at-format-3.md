@@ -18,6 +18,7 @@ The command waited only for format 3, which the backup had. That format stores n
 **Cost:** up to 10 s after the restore of a backup of 0.3.0. The commands also wait while a process of an earlier release runs, or a metadata node is down.
 The independent test of the fixes met that wait in a restore during a rolling upgrade. The command states the condition, but neither it nor `status` names
 the old processes; the log of the leader does. The wait stays, because the loss was worse.
+The missing name is **open** (`TestKnownBugFinishRestoreWaitsWithoutNamingTheOldProcess`).
 `copy-back --dry-run` writes nothing, and again waits only for format 3 (`TestCopyBackDryRunDoesNotWaitForTheUpgrade`).
 
 ## Test

@@ -19,6 +19,7 @@ Taking the flag from the index's settings was rejected: a disk that is down from
 **Cost:** a disk that is upgraded after a finished restore, but before its first sweep in that lineage, asks for a `finish-restore` that it does not need.
 The independent test of the fixes saw that also for a disk that had joined under 0.3.0 while collection was off. Its checkpoint has the same fields,
 so this stays. `collection on` cleared the flag, and no object changed.
+The needless advice is **open** (`TestKnownBugDiskThatJoinedAfterARestoreAsksForSalvage`).
 
 ## Test
 

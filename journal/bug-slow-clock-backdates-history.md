@@ -14,6 +14,7 @@ Undoing the earlier fix would only make the other case wrong.
 **Cost.** After a write through a fast gateway, such a key is `unknown` too, once that write's date has passed.
 
 **Limit.** A write under slow members' clocks counts with their time if no earlier entry of its key is dated after the time of the undo.
+`undo` then neither reverts nor reports it. This is **open** (`TestKnownBugUndoMissesAWriteUnderSlowClocks`).
 
 **Tests.** `TestKeyIsUnknownBetweenInvertedWriteTimes` and `TestAttributesAreUnknownBetweenInvertedChangeTimes` in `internal/ops/undo`.
 `TestUndoUsesTheWriteTimeOfAVersionWithARaisedDate` had dates in 1970, which do not tell the cases apart. Its fast version now has a future date, with the same assertions.

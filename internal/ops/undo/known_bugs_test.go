@@ -1,0 +1,35 @@
+package undo
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/ops/indexread"
+	"photostore/test/knownbug"
+)
+
+// Version 2 is written a minute after targetTime. Even its slow date follows that of version 1, so it is not raised.
+func TestKnownBugUndoMissesAWriteUnderSlowClocks(t *testing.T) {
+	targetTime := time.Unix(1e9, 0)
+	runWithClockOffset := func(offset time.Duration) Action {
+		index := singleKeyIndex{history: indexread.KeyHistory{
+			{
+				Version: 2, ModifiedAt: targetTime.Add(time.Minute + offset).UnixMilli(),
+				Origin: model.VersionOrigin{IsKnown: true},
+			},
+			{Version: 1, ModifiedAt: targetTime.Add(-time.Hour).UnixMilli(), IsDeleteMarker: true},
+		}}
+		action, _ := index.runUndo(t, targetTime)
+		return action
+	}
+	require.Equal(t, ActionHide, runWithClockOffset(0))
+	var violation error
+	if action := runWithClockOffset(-10 * time.Minute); action != ActionHide && action != ActionUnknown {
+		violation = fmt.Errorf("the action is %q, expected %q or %q", action, ActionHide, ActionUnknown)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
