@@ -114,3 +114,20 @@ A developer who wrote none of the changes read each existing test that was chang
 
 The checker of the independent test of the core had exhausted its 1,000,000 steps on two histories with 357 requests, 38 of them writes without a definite answer.
 With 15,000,000 steps it found a legal order for both, with the rule on abandoned writes in force.
+
+## Review of the tests that changed in 32ac21a5, and from 3a23501f to c8d78a8c
+
+A developer who wrote none of the changes read and ran each existing test that was changed. None was removed or weakened.
+
+| Change | Verdict |
+| --- | --- |
+| `TestWritesAfterRollbackSurviveReturnOfIntactMember` keeps the member paused from the copy of its disk until the leader's kill | As strict: the same workload, limits and assertions. It still requires that the intact member discards a branch, so it cannot pass without a fork. It passed 3 of 3 runs |
+| `TestVotersThatForgotARemovalElectALeader` stalls the voters' disks before the entry that syncs the removal | Stricter: it also asserts that the voters forgot the removal. It passed 200 of 200 runs. With its planted bug it failed 20 of 20, at the election and not in its setup |
+| `TestRestoreKeepsAVersionDespiteARepeatedUploadOrAPartOfFormat1` | Stricter: it also checks the content type |
+| `TestRestoreReturnsAReencryptedUploadOfFormat1Once` | As strict: its steps moved unchanged into `restoreAndOpen` |
+| `TestUnsealedUploadThatMayPrecedeADeleteIsSuperseded` has a bucket cache without a bucket | As strict: the same cases. The new check for a multipart upload finds none, so the former rules still decide each case |
+
+The rollback test was wrong in [its failure](dependable-tests.md), and the system was right. The member's log showed `last_index=18` and `acknowledged_index=19` in the first leader's term.
+It therefore had to become a learner (invariant I8), which left one voter of three running. The test expected service from that minority.
+A temporary variant forced that state on real processes, with uploads between the copy and the kill. In its one run the member logged the same warning.
+After the third member started, the cluster returned the 10 objects that the variant read, accepted a write and passed `member verify`.
