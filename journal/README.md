@@ -236,6 +236,7 @@ These entries record series of runs and readings of the code.
 
 Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its cause, its fix with the cost, and its test.
 
+- [Returning to the former directories after a restore fenced the group](bug-abandoned-restore-fences-former-directories.md)
 - [A second restore duplicated an upload whose re-encryption the first had not seen](bug-absent-reencryption-returns-twice.md)
 - [A gateway crashed at its start under an address-space limit](bug-address-space-limit.md)
 - [After `open --key`, the admitted key's conditional writes got 503](bug-admitted-key-conditional-write.md)
@@ -369,6 +370,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [After a fork, a late disk revived deleted versions](bug-late-disk-after-fork.md)
 - [After an upgrade during a restore of 0.2.0, late disks erased uploads](bug-late-disk-erases-uploads-after-old-restore.md)
 - [A late disk revived a purged key in a recreated bucket](bug-late-disk-revives-purged-key.md)
+- [Late disks left acknowledged multipart uploads as `incomplete`](bug-late-disks-leave-multipart-upload-incomplete.md)
 - [A request that had waited for the gateway looked new](bug-late-request-dates.md)
 - [Restoring an older and then a newer backup destroyed a multipart object](bug-later-backup-drops-salvaged-copies.md)
 - [A leader's wrong clock misreported the backup's age](bug-leader-clock-misreports-backup-age.md)
@@ -503,17 +505,20 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A paced upload got 503 on a healthy cluster](bug-paced-upload-counts-as-delay.md)
 - [Compaction and repair filled disks with padding](bug-padded-copies-fill-disks.md)
 - [UploadPart refused the checksum type that minio-go sends](bug-part-checksum-type-refused.md)
+- [A part of 0.1.0 replaced an object in a restore](bug-part-of-format-1-replaces-object.md)
 - [A paused HAProxy forwarded writes that their clients had abandoned](bug-paused-haproxy-forwards-abandoned-writes.md)
 - [Pipelined writes of one key got 503](bug-pipelined-writes-refused.md)
 - [The preview of a restore ignored the end of a stale backup's log](bug-preview-ignores-log-tail.md)
 - [A raised date misled `undo`, the copy back and `check-erased`](bug-raised-date-misleads-undo-and-salvage.md)
 - [A read-only disk never registered](bug-read-only-disk-never-registered.md)
+- [The receipt of a dropped copy let a late disk erase an upload](bug-receipt-of-dropped-copy-erases-late-disk.md)
 - [An object in a recreated bucket passed the date conditions of a deleted one](bug-recreated-bucket-gives-stale-304.md)
 - [A bucket that an earlier restore had recreated got a deleted key back](bug-recreated-bucket-revives-deleted-key.md)
 - [A PUT in progress committed under the former key after `reencrypt`](bug-reencrypt-misses-put-in-progress.md)
 - [`data-key reencrypt` left an object under the former key](bug-reencrypt-skips-replaced-version.md)
 - [After a re-encryption, a second restore made an overwritten version current](bug-reencrypted-copy-returns-twice.md)
 - [A re-encrypted version with a future date replaced its overwrite after a restore](bug-reencrypted-future-date-follows-overwrite.md)
+- [A restore left the re-encrypted overwrites of a version with a future date](bug-reencrypted-overwrite-stays-as-older.md)
 - [A re-encrypted upload returned as two versions](bug-reencrypted-upload-twice.md)
 - [A re-encryption changed the bucket and the order of salvaged uploads](bug-reencryption-misleads-salvage.md)
 - [A refusal was reported as a missing leader](bug-refusal-reported-as-missing-leader.md)
@@ -535,6 +540,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A policy lost the restriction in a repeated key](bug-repeated-policy-key.md)
 - [A repeated restore copied no upload back](bug-repeated-restore-strands-uploads.md)
 - [Repeated restores dropped versions whose bytes were on the disks](bug-repeated-restores-drop-versions.md)
+- [A repeated upload of 0.1.0 erased an object's attributes in a restore](bug-repeated-upload-of-format-1-erases-attributes.md)
 - [A replaced disk lost its retirement](bug-replaced-disk-lost-its-retirement.md)
 - [After the loss of two disks, a restore left acknowledged uploads out](bug-replaced-disks-hide-uploads.md)
 - [A PUT that a proxy had held revived a deleted object](bug-request-delayed-by-a-proxy.md)
@@ -544,6 +550,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [After a power loss, two dead data nodes stopped the cluster](bug-restart-waits-for-two-dead-disks.md)
 - [A restore cannot return bytes that have been collected (open)](bug-restore-cannot-return-collected-bytes.md)
 - [A restore gave a version the bytes of another upload with the same MD5 digest](bug-restore-confuses-equal-md5.md)
+- [A restore drill on a removed member fenced the serving group](bug-restore-drill-fences-serving-group.md)
 - [A restore dropped an empty multipart object that 0.3.0 had re-encrypted](bug-restore-drops-reencrypted-empty-multipart-object.md)
 - [A restore duplicated a re-encrypted upload of 0.1.0](bug-restore-duplicates-reencrypted-upload-of-format-1.md)
 - [After the restore of a first backup, check-erased did not ask for the backups](bug-restore-forgets-its-backup.md)
@@ -575,7 +582,9 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [An acknowledged copy was placed behind a write that had been abandoned before it](bug-second-abandoned-write-discards-a-copy.md)
 - [After two re-encryptions and two restores, an overwritten upload became current](bug-second-reencryption-reorders-uploads.md)
 - [A restore to a later time dropped versions that the first restore had copied](bug-second-restore-drops-versions.md)
+- [A second restore duplicated a re-encrypted upload of 0.1.0](bug-second-restore-duplicates-reencrypted-upload-of-format-1.md)
 - [A second restore duplicated re-encrypted uploads](bug-second-restore-duplicates-reencryption.md)
+- [A second restore lost an upload of 0.1.0 that had the content of an older version](bug-second-restore-loses-reverting-upload-of-format-1.md)
 - [A member downloaded the whole index again after installing it](bug-second-snapshot-download.md)
 - [A refused second start made the running member discard its index](bug-second-start-removes-checkpoints.md)
 - [A copy onto itself differed from the manual](bug-self-copy-answers.md)
@@ -584,6 +593,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [A proxy that removed a signed `Expect` header caused 403](bug-signed-expect-header.md)
 - [Two tests of slow clients failed on a machine that had carried much loopback traffic](bug-slow-client-tests-depend-on-kernel-cache.md)
 - [With one slow clock and one member down, a new backup was 20 hours old](bug-slow-clock-and-stopped-member-misreport-ages.md)
+- [A write under a slow clock made `undo` silently skip a key](bug-slow-clock-backdates-history.md)
 - [A learner with a slow disk was never promoted under steady writes](bug-slow-learner.md)
 - [With one slow voter, no leader was elected](bug-slow-voter-prevents-election.md)
 - [Slow data disks made every write fail](bug-slow-witness-discarded.md)
