@@ -237,6 +237,7 @@ These entries record series of runs and readings of the code.
 Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its cause, its fix with the cost, and its test.
 
 - [Returning to the former directories after a restore fenced the group](bug-abandoned-restore-fences-former-directories.md)
+- [Abandoned writes behind nginx hold the gateway's connections (open)](bug-abandoned-writes-hold-connections.md)
 - [A second restore duplicated an upload whose re-encryption the first had not seen](bug-absent-reencryption-returns-twice.md)
 - [A gateway crashed at its start under an address-space limit](bug-address-space-limit.md)
 - [After `open --key`, the admitted key's conditional writes got 503](bug-admitted-key-conditional-write.md)
@@ -532,6 +533,7 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`member remove` retried until a slow member briefly reported no stall](bug-removal-retries-past-slow-disk.md)
 - [A removed node blocked the restore of an old backup for the repair delay](bug-removed-node-blocks-restore-of-old-backup.md)
 - [A renamed disk took its name back](bug-renamed-disk-took-its-name-back.md)
+- [A draining gateway admits requests that it then cancels (open)](bug-reopened-listener-admits-requests.md)
 - [A node repaired blobs into a directory that had just been replaced](bug-repair-into-replaced-directory.md)
 - [Repair delays reads on a capped disk (open)](bug-repair-starves-capped-disks.md)
 - [A completion was ordered at the time of its failed first attempt](bug-repeated-completion-ordered-early.md)

@@ -18,4 +18,6 @@ waits for them and serves nothing, as it did before the fence existed. It then t
 which returned 10 of 10 objects. A sole member stops waiting, but the data nodes and the gateway refuse its lineage, and its log grew by about 300 entries a second.
 This is **open**, and no fix was built: `TestKnownBugFormerGroupServesNothingAfterAnAbandonedRestore`.
 
-**Test.** `TestFormerDirectoriesServeAfterARestoreThatWasNeverOpened`.
+The first version took a group for closed after `open --key`, so a returning majority served an object that this key had deleted. An admitted key now counts as open.
+
+**Tests.** `TestFormerDirectoriesServeAfterARestoreThatWasNeverOpened` and `TestRestoreWithAnAdmittedKeyFencesTheFormerMembers`.

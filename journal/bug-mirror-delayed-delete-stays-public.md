@@ -17,8 +17,8 @@ a held change, a delete that a comparison finds, or a comparison of a bucket tha
 
 Making every delayed copy private would be simpler, but would lose the ACLs after an accidental delete, which the delay is meant to undo.
 
-The independent test of the fixes found that this failed for a key without the right to read ACLs, even with `--skip-acls`. With that option, only a comparison now checks the ACL
-(`TestDelayedDeleteWithSkipsACLsNeedsNoACLPermission`).
+The independent test of the fixes found that this failed for a key without the right to read ACLs, even with `--skip-acls`. With that option, only a comparison or a retry now checks the ACL
+(`TestDelayedDeleteWithSkipsACLsNeedsNoACLPermission`). The first version omitted retries, so a copy stayed public after a failed comparison (`TestRetryWithSkipsACLsChecksTheDelayedCopy`).
 
 **Cost:** four requests for such a delete. A copy in one of these cases can be private although its object was public until the delete.
 

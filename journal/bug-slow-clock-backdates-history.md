@@ -15,6 +15,10 @@ Undoing the earlier fix would only make the other case wrong.
 
 **Limit.** A write under slow members' clocks counts with their time if no earlier entry of its key is dated after the time of the undo.
 `undo` then neither reverts nor reports it. This is **open** (`TestKnownBugUndoMissesAWriteUnderSlowClocks`).
+So it is if that entry is a tag change of an older version, because only versions are compared (`TestKnownBugUndoMissesATagChangeBeforeASlowOverwrite`). Comparing `TagsReplacedAt` too is untried.
+
+**A regression.** Eight changes through a fast gateway evicted the valid state from the bounded history, because each inverted state was protected. Now only one that no later state covers is
+(`TestChangesFromAFastClockEvictNoValidAttributes`).
 
 **Tests.** `TestKeyIsUnknownBetweenInvertedWriteTimes` and `TestAttributesAreUnknownBetweenInvertedChangeTimes` in `internal/ops/undo`.
 `TestUndoUsesTheWriteTimeOfAVersionWithARaisedDate` had dates in 1970, which do not tell the cases apart. Its fast version now has a future date, with the same assertions.

@@ -6,12 +6,16 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"photostore/test/knownbug"
 )
 
 const unconfirmedUploadHeader = "PUT / HTTP/1.1\r\nHost: gateway\r\nContent-Length: 2\r\nConnection: close\r\n" +
@@ -122,12 +126,16 @@ func drainDuringUpload(t *testing.T, options ...func(*server)) (_ *testServer, c
 	}, options...)
 	client = gateway.sendText(t, unconfirmedUploadHeader)
 	<-entered
-	go gateway.drain()
+	gateway.drainUntilListenersClose(t)
+	return gateway, client, readErrors
+}
+
+func (s *testServer) drainUntilListenersClose(t *testing.T) {
+	go s.drain()
 	require.Eventually(t, func() bool {
-		probe, err := net.Dial("tcp", gateway.address)
+		probe, err := net.Dial("tcp", s.address)
 		return err != nil || probe.Close() != nil
 	}, waitTimeout, pollInterval)
-	return gateway, client, readErrors
 }
 
 // nginx may have held the header of such an upload after its client had left.
@@ -160,4 +168,48 @@ func TestDrainingGatewayRefusesAnUploadIfItsPortIsTaken(t *testing.T) {
 	_, err := io.WriteString(client, "ab")
 	require.NoError(t, err)
 	require.ErrorContains(t, <-readErrors, "the gateway is stopping")
+}
+
+// Such a request gets only the rest of the drain's time.
+func TestKnownBugReopenedListenerAdmitsANewUpload(t *testing.T) {
+	gateway := startServer(t, Config{}, serveTransfer)
+	client := gateway.sendText(t, unconfirmedUploadHeader)
+	require.Eventually(t, func() bool { return gateway.proxiedUploadCount.Load() == 1 }, waitTimeout, pollInterval)
+	gateway.drainUntilListenersClose(t)
+	_, err := io.WriteString(client, "ab")
+	require.NoError(t, err)
+	confirmation := readConfirmation(t, client)
+	status, _ := readResponse(t, gateway.sendText(t, "PUT / HTTP/1.1\r\nHost: gateway\r\nContent-Length: 2\r\n\r\nab"))
+	readResponse(t, gateway.sendText(t, confirmation))
+	var violation error
+	if status == http.StatusOK {
+		violation = errors.New("the gateway admitted an upload after it had closed its listeners")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestKnownBugAbandonedDeleteWaitsForItsConfirmation(t *testing.T) {
+	gateway := startServer(t, Config{}, serveTransfer)
+	readConfirmation(t, gateway.sendText(t,
+		"DELETE / HTTP/1.1\r\nHost: gateway\r\nConnection: close\r\n"+confirmUploadHeader+": 1\r\n\r\n"))
+	time.Sleep(4 * scanInterval)
+	var violation error
+	if gateway.sockets.pendingUploadCount.Load() > 0 && gateway.sockets.countSockets() > 0 {
+		violation = errors.New("the closed connection still counts towards the connection limit")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestKnownBugDeleteWithALargeBodyIsNotConfirmed(t *testing.T) {
+	runDelete := func(size int) error {
+		body := strings.NewReader(strings.Repeat("a", size))
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/", body)
+		return callAtRequestEnd(request, func() error { return errUnconfirmed })
+	}
+	require.ErrorIs(t, runDelete(maxIgnoredBodySize-1), errUnconfirmed)
+	var violation error
+	if runDelete(maxIgnoredBodySize+1) == nil {
+		violation = errors.New("the request reaches the handler without a confirmation")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -146,3 +146,17 @@ func TestFormerDirectoriesServeAfterARestoreThatWasNeverOpened(t *testing.T) {
 	_, err := bucket.GetObject(t.Context(), "kept")
 	require.NoError(t, err)
 }
+
+func TestRestoreWithAnAdmittedKeyFencesTheFormerMembers(t *testing.T) {
+	cluster := startForkCluster(t, 3)
+	survivor, directory := cluster.GetNode("meta-3").Address, filepath.Join(t.TempDir(), "backup")
+	cluster.Run("backup", directory)
+	cluster.Pause("meta-1", "meta-2")
+	cluster.Kill("meta-3")
+	cluster.Wipe("meta-3")
+	cluster.Start("meta-3")
+	cluster.Run("restore", "--meta", survivor, directory)
+	cluster.Run("open", "--meta", survivor, "--key", cluster.GetLayout().AccessKeyID)
+	cluster.Resume("meta-1", "meta-2")
+	waitUntilSuperseded(t, cluster, "meta-1", "meta-2")
+}

@@ -68,7 +68,10 @@ func (o *Object) RecordAttributeChange(changedAt int64, newTags []Pair, keepsFor
 		durations := make([]int64, len(history.Former))
 		for index, former := range history.Former {
 			durations[index] = former.ReplacedAt - max(former.SetAt, o.GetWriteTime())
-			if former.SetAt > former.ReplacedAt {
+			coversInversion := func(later FormerAttributes) bool {
+				return later.SetAt >= former.SetAt && later.ReplacedAt <= former.ReplacedAt
+			}
+			if former.SetAt > former.ReplacedAt && !slices.ContainsFunc(history.Former[index+1:], coversInversion) {
 				durations[index] = former.SetAt - former.ReplacedAt // HasInvertedTimesAt needs this state.
 			}
 		}

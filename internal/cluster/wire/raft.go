@@ -134,7 +134,7 @@ type MemberReport struct {
 	// Cluster and Lineage are those of the node's index. They are zero if Group is, and before release 0.4.0.
 	Cluster model.ClusterID `cbor:"151,keyasint,omitempty"`
 	Lineage model.Lineage   `cbor:"152,keyasint,omitempty"`
-	// IsClosed is model.Settings.IsClosed of that index.
+	// IsClosed means that this index is closed and admits no access key.
 	IsClosed bool `cbor:"153,keyasint,omitempty"`
 }
 

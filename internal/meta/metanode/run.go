@@ -195,5 +195,5 @@ func Run(ctx context.Context, config Config) (err error) {
 
 func (n *node) getLineage() (_ model.ClusterID, _ model.Lineage, isClosed bool) {
 	state := n.index.GetState()
-	return state.Cluster, state.Lineage, state.IsClosed
+	return state.Cluster, state.Lineage, state.IsClosed && n.index.GetSettings().AdmittedAccessKey == ""
 }

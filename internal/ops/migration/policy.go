@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -26,6 +27,8 @@ func (l *oneOrMany[T]) UnmarshalJSON(data []byte) error {
 // wildcardPattern is an action or a resource of a policy. It ignores case, which can only add matches.
 type wildcardPattern struct {
 	expression *regexp.Regexp
+	// multibyteExpression lets "?" match a part of a character, because in MinIO it matches one byte.
+	multibyteExpression *regexp.Regexp
 	// exactExpression respects case. It is nil if the pattern has a variable.
 	exactExpression *regexp.Regexp
 }
@@ -39,8 +42,9 @@ func (p *wildcardPattern) UnmarshalText(text []byte) (err error) {
 		replacer := strings.NewReplacer(`\*`, ".*", `\?`, questionMark)
 		return regexp.Compile(flags + "^" + replacer.Replace(regexp.QuoteMeta(pattern)) + "$")
 	}
-	// In MinIO, "?" matches one byte of a multibyte character.
-	p.expression, err = compilePattern("(?is)", ".?")
+	if p.expression, err = compilePattern("(?is)", "."); err == nil {
+		p.multibyteExpression, err = compilePattern("(?is)", ".?")
+	}
 	if err == nil && !hasVariable {
 		p.exactExpression, err = compilePattern("(?s)", "[[:ascii:]]")
 	}
@@ -49,8 +53,10 @@ func (p *wildcardPattern) UnmarshalText(text []byte) (err error) {
 
 // mayMatch is true without patterns, because the statement then has NotAction or NotResource.
 func mayMatch(patterns []wildcardPattern, value string) bool {
-	return len(patterns) == 0 ||
-		slices.ContainsFunc(patterns, func(p wildcardPattern) bool { return p.expression.MatchString(value) })
+	isMultibyte := utf8.RuneCountInString(value) < len(value)
+	return len(patterns) == 0 || slices.ContainsFunc(patterns, func(p wildcardPattern) bool {
+		return p.expression.MatchString(value) || isMultibyte && p.multibyteExpression.MatchString(value)
+	})
 }
 
 func matchesExactly(patterns []wildcardPattern, value string) bool {

@@ -127,6 +127,7 @@ func TestQuestionMarkMayMatchAByteOrACharacter(t *testing.T) {
 		patterns := make([]wildcardPattern, 1)
 		require.NoError(t, patterns[0].UnmarshalText([]byte(text)))
 		require.True(t, mayMatch(patterns, "ä.jpg"), text)
+		require.False(t, mayMatch(patterns, ".jpg"), text)
 		require.False(t, matchesExactly(patterns, "ä.jpg"), text)
 		require.True(t, matchesExactly(patterns, strings.ReplaceAll(text, "?", "a")), text)
 	}

@@ -15,7 +15,7 @@ func (s *keySync) restrictDelayedCopy(ctx context.Context, stored state) error {
 	isUnknown := s.hasScanTask && (s.delayedAt == 0 || stored.Buckets[s.name.Bucket].IgnoresACLs)
 	s.mayRevokeAccess = s.mayRevokeAccess || s.changesACL || isUnknown // A retry inherits it.
 	// With SkipsACLs, only copies from before that option can be public, and a scan covers those.
-	if !s.mayRevokeAccess || s.SkipsACLs && !s.hasScanTask {
+	if !s.mayRevokeAccess || s.SkipsACLs && !s.mayContinueScan {
 		return nil
 	}
 	if err := s.destination.checkKey(ctx, s.getTarget()); errors.Is(err, errKeyNotStorable) {

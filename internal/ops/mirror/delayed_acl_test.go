@@ -100,3 +100,14 @@ func TestDelayedDeleteWithSkipsACLsNeedsNoACLPermission(t *testing.T) {
 		})
 	})
 }
+
+func TestRetryWithSkipsACLsChecksTheDelayedCopy(t *testing.T) {
+	d := startHandlerDestination(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusForbidden)
+	})
+	s := keySync{
+		mirror: &mirror{Config: Config{SkipsACLs: true, Buckets: map[string]string{"a": "a"}}, destination: d},
+		name:   objectName{Bucket: "a", Key: "photo"}, mayRevokeAccess: true, mayContinueScan: true,
+	}
+	require.Equal(t, http.StatusForbidden, getStatus(s.restrictDelayedCopy(t.Context(), state{})))
+}

@@ -33,3 +33,15 @@ func TestKnownBugUndoMissesAWriteUnderSlowClocks(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestKnownBugUndoMissesATagChangeBeforeASlowOverwrite(t *testing.T) {
+	index := singleKeyIndex{history: indexread.KeyHistory{
+		{Version: 2, ModifiedAt: 2000, Origin: model.VersionOrigin{IsKnown: true, Predecessor: 1}},
+		{Version: 1, ModifiedAt: 1000, TagsReplacedAt: 8000},
+	}}
+	var violation error
+	if action, _ := index.runUndo(t, time.UnixMilli(5000)); action != ActionUnknown {
+		violation = fmt.Errorf("the action is %q, expected %q", action, ActionUnknown)
+	}
+	knownbug.ExpectFailure(t, violation)
+}

@@ -107,3 +107,14 @@ func TestAttributesAreUnknownBetweenInvertedChangeTimes(t *testing.T) {
 		}
 	}
 }
+
+func TestChangesFromAFastClockEvictNoValidAttributes(t *testing.T) {
+	source := &model.Object{ModifiedAt: 1000}
+	for offset := range int64(model.MaxFormerAttributesCount) {
+		source.RecordAttributeChange(602_000+offset, nil, true)
+	}
+	source.RecordAttributeChange(3000, nil, true)
+	var planned change
+	(&undoer{Options: Options{Time: time.UnixMilli(1500)}}).selectAttributes(&planned, source)
+	require.False(t, planned.hasUnknownAttributes)
+}
