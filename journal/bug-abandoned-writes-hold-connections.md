@@ -1,11 +1,14 @@
-# Abandoned writes behind nginx hold the gateway's connections (open)
+# Abandoned writes behind nginx hold the gateway's connections
 
 **Found by** the independent test of the fixes.
 
-**Symptom.** With `--max-connections=256`, 700 clients abandoned a DELETE during a pause of 2 s. GETs then got 503 for 6 s. Without a fault, 400 concurrent deleters got 503 for 26% of their requests.
+**Symptom.** Gateways with `--max-connections=256` paused for 2 s while 700 clients sent a DELETE and left. GETs then got 503 for 6 s.
 
-**Cause.** A write waits up to 10 s for its confirmation. nginx closes the first connection whether or not it will confirm. While one waits, connections beyond the limit are refused instead of queued.
+**Cause.** The gateway asked for a confirmation on connections that nginx had closed, and waited for it.
 
-**Why it stays.** Without [their confirmation](bug-nginx-write-without-body.md), abandoned deletes removed later uploads, which is worse. No fix was built.
+**Fix.** It checks the connection first, and drops the write if that is closed. All 132 GETs of the same run then succeeded.
 
-**Test.** `TestKnownBugAbandonedDeleteWaitsForItsConfirmation` is expected to fail.
+**What remains.** While a confirmation is pending, a connection over the limit must be accepted, because it may be that confirmation. Any other request on it gets
+`SlowDown` instead of waiting in the backlog. No fix was attempted.
+
+**Tests.** `TestClosedConnectionAwaitsNoConfirmation` and `TestKnownBugRequestOverTheConnectionLimitWaitsDuringAConfirmation`.

@@ -16,6 +16,6 @@ and the wait for a late confirmation counts as delay. The configuration needed n
 **Cost.** A second connection from nginx for each DELETE, copy or other write without a body.
 
 **The same mistake elsewhere.** A DELETE or a copy with a body got no confirmation either, because the handler ignores that body. The gateway now reads it first.
-It stops at 4 KiB, so such a request with a larger body, for which S3 has no use, still gets none (`TestKnownBugDeleteWithALargeBodyIsNotConfirmed`).
+A body of 4 KiB or more, for which S3 has no use, gets 400 (`TestProxiedDeleteOrCopyWithALargeBodyIsRefused`).
 
 **Test.** `TestNginxDropsAnAbandonedWriteWithoutABody`.

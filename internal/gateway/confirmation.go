@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"io"
 	"net/http"
 	"sync"
@@ -35,7 +36,11 @@ const (
 		"<Message>The proxy confirmed the upload too late, or at another gateway.</Message></Error>"
 	unconfirmedResponse = `<?xml version="1.0" encoding="UTF-8"?>` + "\n<Error><Code>ServiceUnavailable</Code>" +
 		"<Message>The proxy did not confirm that its client is connected.</Message></Error>"
+	ignoredBodyResponse = `<?xml version="1.0" encoding="UTF-8"?>` + "\n<Error><Code>MaxMessageLengthExceeded</Code>" +
+		"<Message>The body of a DELETE or a copy must have less than 4096 bytes.</Message></Error>"
 )
+
+var errIgnoredBodyTooLarge = errors.New("the body of a DELETE or a copy reaches maxIgnoredBodySize")
 
 var errUnconfirmed = model.Errorf(model.CodeUnavailable, "the proxy did not confirm that its client is connected")
 
@@ -86,11 +91,20 @@ func callAtRequestEnd(request *http.Request, await func() error) error {
 	}
 	// The S3 handler reads the body of a DELETE or a copy only if the signature depends on it.
 	prefix, err := io.ReadAll(io.LimitReader(body, maxIgnoredBodySize))
+	isCopy := request.Method == http.MethodPut && request.Header.Get("X-Amz-Copy-Source") != ""
+	if len(prefix) == maxIgnoredBodySize && (isCopy || request.Method == http.MethodDelete) {
+		return errIgnoredBodyTooLarge
+	}
 	request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(prefix), body))
 	return err
 }
 
 func (s *server) awaitConfirmation(writer http.ResponseWriter, socket *clientSocket) error {
+	// nginx reads no redirect from a connection that it has closed.
+	if socket.checkConnected() != nil {
+		s.metrics.droppedMutations.Inc()
+		return errUnconfirmed
+	}
 	socket.admission.Slot.BeginWait()
 	defer socket.admission.Slot.EndWait()
 	if !s.beginConfirmation() {

@@ -9,7 +9,7 @@ import (
 
 // nginx has no health checks: it sends new uploads for as long as the port is open. But an upload in progress
 // needs that port for its confirmation. So a draining gateway closes its listeners, and reopens them only
-// from the redirects of the uploads that have ended until their confirmations. It also serves the requests that
+// from the redirects of the uploads that have ended until their confirmations. It also serves the writes that
 // arrive in that interval, because nginx cannot resend a streamed body.
 const (
 	// An attempt of pauseConfirmations blocks uploads for up to pauseAttemptTimeout.
@@ -88,6 +88,7 @@ func (s *server) waitForBlockedUpload(deadline time.Time) bool {
 
 // reopenListeners replaces the closed listeners. After an error, s.listeners has those that it has opened.
 func (s *server) reopenListeners(httpServer *httpserver.Server) error {
+	s.sockets.areListenersReopened.Store(true)
 	closedListeners := s.listeners
 	s.listeners = nil
 	for _, closed := range closedListeners {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -116,6 +115,14 @@ func TestPendingConfirmationKeepsTheListenersOpen(t *testing.T) {
 	}
 }
 
+func (s *testServer) drainUntilListenersClose(t *testing.T) {
+	go s.drain()
+	require.Eventually(t, func() bool {
+		probe, err := net.Dial("tcp", s.address)
+		return err != nil || probe.Close() != nil
+	}, waitTimeout, pollInterval)
+}
+
 // drainDuringUpload returns when the listeners have closed. client has sent only the header of an upload.
 func drainDuringUpload(t *testing.T, options ...func(*server)) (_ *testServer, client net.Conn, _ <-chan error) {
 	entered, readErrors := make(chan struct{}), make(chan error, 1)
@@ -128,14 +135,6 @@ func drainDuringUpload(t *testing.T, options ...func(*server)) (_ *testServer, c
 	<-entered
 	gateway.drainUntilListenersClose(t)
 	return gateway, client, readErrors
-}
-
-func (s *testServer) drainUntilListenersClose(t *testing.T) {
-	go s.drain()
-	require.Eventually(t, func() bool {
-		probe, err := net.Dial("tcp", s.address)
-		return err != nil || probe.Close() != nil
-	}, waitTimeout, pollInterval)
 }
 
 // nginx may have held the header of such an upload after its client had left.
@@ -170,46 +169,77 @@ func TestDrainingGatewayRefusesAnUploadIfItsPortIsTaken(t *testing.T) {
 	require.ErrorContains(t, <-readErrors, "the gateway is stopping")
 }
 
-// Such a request gets only the rest of the drain's time.
-func TestKnownBugReopenedListenerAdmitsANewUpload(t *testing.T) {
+// reopenDrainingGateway returns a gateway whose listeners have reopened, and the confirmation that closes them.
+func reopenDrainingGateway(t *testing.T) (_ *testServer, confirmation string) {
 	gateway := startServer(t, Config{}, serveTransfer)
 	client := gateway.sendText(t, unconfirmedUploadHeader)
 	require.Eventually(t, func() bool { return gateway.proxiedUploadCount.Load() == 1 }, waitTimeout, pollInterval)
 	gateway.drainUntilListenersClose(t)
 	_, err := io.WriteString(client, "ab")
 	require.NoError(t, err)
-	confirmation := readConfirmation(t, client)
-	status, _ := readResponse(t, gateway.sendText(t, "PUT / HTTP/1.1\r\nHost: gateway\r\nContent-Length: 2\r\n\r\nab"))
-	readResponse(t, gateway.sendText(t, confirmation))
+	return gateway, readConfirmation(t, client)
+}
+
+func TestReopenedListenerClosesAReadWithoutAResponse(t *testing.T) {
+	gateway, confirmation := reopenDrainingGateway(t)
+	response, err := io.ReadAll(gateway.sendText(t, "GET / HTTP/1.1\r\nHost: gateway\r\n\r\n"))
+	require.NoError(t, err)
+	require.Empty(t, string(response))
+	status, _ := readResponse(t, gateway.sendText(t, confirmation))
+	require.Equal(t, http.StatusOK, status)
+}
+
+// Such an upload gets only the rest of drainTimeout, and nginx cannot resend it.
+func TestKnownBugReopenedListenerAdmitsNoUpload(t *testing.T) {
+	gateway, confirmation := reopenDrainingGateway(t)
 	var violation error
-	if status == http.StatusOK {
-		violation = errors.New("the gateway admitted an upload after it had closed its listeners")
+	if status, _ := readResponse(t, gateway.sendText(t, gateway.sendUnconfirmedUpload(t))); status == http.StatusOK {
+		violation = errors.New("the gateway admitted an upload after drainTimeout had started")
 	}
+	status, _ := readResponse(t, gateway.sendText(t, confirmation))
+	require.Equal(t, http.StatusOK, status)
 	knownbug.ExpectFailure(t, violation)
 }
 
-func TestKnownBugAbandonedDeleteWaitsForItsConfirmation(t *testing.T) {
+// Without a pending confirmation, such a request waits in the backlog until a connection ends.
+func TestKnownBugRequestOverTheConnectionLimitWaitsDuringAConfirmation(t *testing.T) {
 	gateway := startServer(t, Config{}, serveTransfer)
-	readConfirmation(t, gateway.sendText(t,
-		"DELETE / HTTP/1.1\r\nHost: gateway\r\nConnection: close\r\n"+confirmUploadHeader+": 1\r\n\r\n"))
-	time.Sleep(4 * scanInterval)
+	confirmation := gateway.sendUnconfirmedUpload(t)
+	gateway.sockets.scanMutex.Lock()
+	defer gateway.sockets.scanMutex.Unlock()
+	defer gateway.fillSocketTable(t)()
+	client := gateway.sendText(t, "GET / HTTP/1.1\r\nHost: gateway\r\n\r\n")
+	status, _ := readResponse(t, gateway.sendText(t, confirmation))
+	require.Equal(t, http.StatusOK, status)
 	var violation error
-	if gateway.sockets.pendingUploadCount.Load() > 0 && gateway.sockets.countSockets() > 0 {
-		violation = errors.New("the closed connection still counts towards the connection limit")
+	if _, body := readResponse(t, client); body == slowDownResponse {
+		violation = errors.New("the request got SlowDown instead of the connection that the upload freed")
 	}
 	knownbug.ExpectFailure(t, violation)
 }
 
-func TestKnownBugDeleteWithALargeBodyIsNotConfirmed(t *testing.T) {
-	runDelete := func(size int) error {
-		body := strings.NewReader(strings.Repeat("a", size))
-		request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/", body)
-		return callAtRequestEnd(request, func() error { return errUnconfirmed })
+func TestClosedConnectionAwaitsNoConfirmation(t *testing.T) {
+	readErrors := make(chan error, 1)
+	gateway := startServer(t, Config{}, func(_ http.ResponseWriter, request *http.Request) {
+		socket := request.Context().Value(socketKey{}).(*clientSocket)
+		assert.Eventually(t, func() bool { return socket.checkConnected() != nil }, waitTimeout, pollInterval)
+		_, err := io.Copy(io.Discard, request.Body)
+		readErrors <- err
+	})
+	client := gateway.sendText(t, unconfirmedUploadHeader+"ab")
+	require.NoError(t, client.(*net.TCPConn).CloseWrite())
+	response, err := io.ReadAll(client)
+	require.NoError(t, err)
+	require.NotContains(t, string(response), tokenHeader)
+	require.ErrorIs(t, <-readErrors, errUnconfirmed)
+}
+
+func TestProxiedDeleteOrCopyWithALargeBodyIsRefused(t *testing.T) {
+	gateway := startServer(t, Config{}, func(http.ResponseWriter, *http.Request) {})
+	for _, start := range []string{"DELETE / HTTP/1.1\r\n", "PUT / HTTP/1.1\r\nX-Amz-Copy-Source: a/b\r\n"} {
+		header := start + "Host: gateway\r\nContent-Length: 5000\r\n" + confirmUploadHeader + ": 1\r\n\r\n"
+		status, body := readResponse(t, gateway.sendText(t, header+strings.Repeat("x", 5000)))
+		require.Equal(t, http.StatusBadRequest, status)
+		require.Contains(t, body, "MaxMessageLengthExceeded")
 	}
-	require.ErrorIs(t, runDelete(maxIgnoredBodySize-1), errUnconfirmed)
-	var violation error
-	if runDelete(maxIgnoredBodySize+1) == nil {
-		violation = errors.New("the request reaches the handler without a confirmation")
-	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -61,6 +62,11 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		s.serveConfirmation(writer, request, socket)
 		return
 	}
+	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
+	// The drain could truncate this response. Without one, nginx sends the read to the next gateway.
+	if isRead && socket.isFromReopenedListener {
+		panic(http.ErrAbortHandler)
+	}
 	socket.beginRequest(request)
 	defer func() {
 		now := s.clock.getUptime()
@@ -76,7 +82,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 	gate, client := s.readGate, metaclient.NoRequester
 	var awaitProxy func() error
-	if request.Method != http.MethodGet && request.Method != http.MethodHead {
+	if !isRead {
 		socket.requester = s.newRequester(socket, startedAt)
 		gate, client = s.writeGate, socket.requester
 		if requireConfirmation(request, socket) {
@@ -95,9 +101,14 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writeUnavailable(writer, slowDownResponse)
 		return
 	}
-	if awaitProxy != nil && callAtRequestEnd(request, awaitProxy) != nil {
-		writeUnavailable(writer, unconfirmedResponse)
-		return
+	if awaitProxy != nil {
+		if err := callAtRequestEnd(request, awaitProxy); errors.Is(err, errIgnoredBodyTooLarge) {
+			writeErrorDocument(writer, http.StatusBadRequest, ignoredBodyResponse)
+			return
+		} else if err != nil {
+			writeUnavailable(writer, unconfirmedResponse)
+			return
+		}
 	}
 	s.handler.ServeRequest(writer, request, client)
 	if socket.FlushSpool() != nil {
@@ -142,7 +153,11 @@ func (s *server) admitTransfer(ctx context.Context, size int64) error {
 }
 
 func writeUnavailable(writer http.ResponseWriter, document string) {
+	writeErrorDocument(writer, http.StatusServiceUnavailable, document)
+}
+
+func writeErrorDocument(writer http.ResponseWriter, status int, document string) {
 	writer.Header().Set("Content-Type", "application/xml")
-	writer.WriteHeader(http.StatusServiceUnavailable)
+	writer.WriteHeader(status)
 	_, _ = io.WriteString(writer, document) // A failed write means that the client has left.
 }

@@ -33,6 +33,8 @@ type clientSocket struct {
 	receive    receiveTimer
 	// isOverLimit means that the connection was accepted only because it may carry a confirmation.
 	isOverLimit bool
+	// isFromReopenedListener is the value of areListenersReopened when the connection was accepted.
+	isFromReopenedListener bool
 	// connectionID is zero until the first mutation.
 	connectionID uint64
 	// ctx is the parent of the requests' context. It has no parent itself, so that connections share no lock.

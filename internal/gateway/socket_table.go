@@ -48,6 +48,8 @@ type socketTable struct {
 	isFullOfTransfers atomic.Bool
 	// pendingUploadCount is the number of uploads that wait for a confirmation.
 	pendingUploadCount atomic.Int64
+	// areListenersReopened means that a drain has closed the listeners and opened them for confirmations.
+	areListenersReopened atomic.Bool
 	// scanMutex guards poller and each socket's stallDetector. It is taken before mutex.
 	scanMutex sync.Mutex
 	poller    emptinessPoller
@@ -74,6 +76,7 @@ func (t *socketTable) getUtilization(size int) float64 {
 // addSocket returns nil if the table is full, or if the kernel does not describe the connection.
 func (t *socketTable) addSocket(accepted *net.TCPConn) *clientSocket {
 	added := &clientSocket{Conn: rawsocket.Wrap(accepted), table: t, closed: make(chan struct{})}
+	added.isFromReopenedListener = t.areListenersReopened.Load()
 	added.ctx, added.cancelRequests = context.WithCancel(context.Background())
 	if added.beginReceiving() != nil {
 		return nil
