@@ -237,7 +237,7 @@ These entries record series of runs and readings of the code.
 Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its cause, its fix with the cost, and its test.
 
 - [Returning to the former directories after a restore fenced the group](bug-abandoned-restore-fences-former-directories.md)
-- [Abandoned writes behind nginx hold the gateway's connections (open)](bug-abandoned-writes-hold-connections.md)
+- [Abandoned writes behind nginx hold the gateway's connections](bug-abandoned-writes-hold-connections.md)
 - [A second restore duplicated an upload whose re-encryption the first had not seen](bug-absent-reencryption-returns-twice.md)
 - [A gateway crashed at its start under an address-space limit](bug-address-space-limit.md)
 - [After `open --key`, the admitted key's conditional writes got 503](bug-admitted-key-conditional-write.md)
@@ -531,9 +531,10 @@ Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its
 - [`member remove` counted a member with a hung disk](bug-removal-counts-stalled-member.md)
 - [The removal of a healthy group's leader was sometimes refused](bug-removal-of-leader-refused.md)
 - [`member remove` retried until a slow member briefly reported no stall](bug-removal-retries-past-slow-disk.md)
+- [A removed re-encryption with a future date hides later uploads in a restore (open)](bug-removed-future-reencryption-hides-uploads.md)
 - [A removed node blocked the restore of an old backup for the repair delay](bug-removed-node-blocks-restore-of-old-backup.md)
 - [A renamed disk took its name back](bug-renamed-disk-took-its-name-back.md)
-- [A draining gateway admits requests that it then cancels (open)](bug-reopened-listener-admits-requests.md)
+- [A draining gateway admits requests and then cancels them](bug-reopened-listener-admits-requests.md)
 - [A node repaired blobs into a directory that had just been replaced](bug-repair-into-replaced-directory.md)
 - [Repair delays reads on a capped disk (open)](bug-repair-starves-capped-disks.md)
 - [A completion was ordered at the time of its failed first attempt](bug-repeated-completion-ordered-early.md)

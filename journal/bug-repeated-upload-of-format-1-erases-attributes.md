@@ -15,6 +15,9 @@ Release 0.1.0 acknowledged the same PUT before and after a backup. After the res
 The upload returns only if that version has lost a blob, or if another upload of format 1 would otherwise become current. In those two cases it lacks its attributes,
 like every upload of that format.
 
+The first version overlooked that the other upload can be on a late disk, where it became current: 25 and 40 of 1,500 keys were wrong. The upload now also returns while a disk
+is unsearched (`TestRepeatedUnsealedUploadReturnsWhileADiskIsUnsearched`). **Open**, without a test of its own: if `finish-restore --force` drops the backup's version, its repetition stays `older`.
+
 ## Test
 
 `TestRestoreKeepsAVersionDespiteARepeatedUploadOrAPartOfFormat1` in `test/upgrade`.

@@ -43,6 +43,6 @@ After the last fix of the servers (5771df7), 82,979 requests under 81 faults sho
 The fourth independent test of the core added contended copies, batch deletes, bucket recreation, lifecycle expiry, ACLs and paged listings. Its new faults were group resizing,
 re-encryption, damaged files, and pauses and cuts of nginx. Ten runs of 1ac15ef recorded 1,587,369 requests under 1,020 faults and changes, without a confirmed violation at format 4.
 Three runs first reported violations that were errors of the harness. An upgrade showed two decreasing dates before the format rose, which is a bug of release 0.3.0.
-Four histories exceeded the search budget. Two looked legal on inspection, and [a review](review-of-changed-tests.md#two-inconclusive-histories) examined the others.
+Four histories exceeded the search budget. Two looked legal on inspection, and [a review](review-of-changed-tests.md#two-inconclusive-histories) found legal orders for the others.
 
 The random load missed [an abandoned DELETE behind nginx](bug-nginx-write-without-body.md) and three outages, which the same test found with directed scenarios.

@@ -1,8 +1,10 @@
 package salvage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,6 +85,26 @@ func TestKnownBugLaterReencryptionOfAFutureDateFollowsItsOverwrite(t *testing.T)
 	var violation error
 	if orderedAt := computeWriteTime(&model.Object{Version: 1, ModifiedAt: 9000}, page); orderedAt >= 1990 {
 		violation = fmt.Errorf("salvage orders the re-encryption at %d, after the blob of its overwrite", orderedAt)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// The re-encrypted version was removed before the backup, and the key was uploaded again after it, at 2000.
+func TestKnownBugRemovedReencryptionOfAFutureDateHidesALaterUpload(t *testing.T) {
+	isSuperseded := func(reencryptionDate int64) bool {
+		later := &upload{writtenAt: 2000, last: &seal.Descriptor{}, pieces: []*piece{{}}}
+		uploads := []*upload{later, {
+			writtenAt: reencryptionDate, last: &seal.Descriptor{ResealedVersion: 1},
+			pieces: []*piece{{records: []record{{IsIndexed: true}}}},
+		}}
+		slices.SortFunc(uploads, func(a, b *upload) int { return cmp.Compare(a.getEffectiveAt(), b.getEffectiveAt()) })
+		markSupersededUploads(uploads)
+		return later.isSuperseded
+	}
+	require.False(t, isSuperseded(1000))
+	var violation error
+	if isSuperseded(9000) {
+		violation = errors.New("the upload counts as older than the removed version")
 	}
 	knownbug.ExpectFailure(t, violation)
 }

@@ -114,10 +114,13 @@ func (s *salvager) listRepeatedPieces(records []record, pieces []*piece, indexed
 			})
 	})
 	repeated, _ := collectPieces(omitted, nil, nil, nil) // The caller has recorded the failures of records.
-	if len(repeated) == 0 || len(indexed) == 0 || slices.ContainsFunc(pieces, func(other *piece) bool {
+	mayPrecedeRepetition := func(other *piece) bool {
 		return other.descriptor == nil && other.isLost(s.report.Lineage) &&
 			other.getLastGeneration() >= point.Generation
-	}) {
+	}
+	// An unsearched disk may hold such an upload.
+	if len(repeated) == 0 || len(indexed) == 0 || s.unsearchedCount > 0 ||
+		slices.ContainsFunc(pieces, mayPrecedeRepetition) {
 		return repeated, nil
 	}
 	if isMissing, err := s.records.hasMissingBlob(indexed[0].Blobs); !isMissing || err != nil {

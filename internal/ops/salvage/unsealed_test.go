@@ -3,6 +3,8 @@ package salvage
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/indexquery"
@@ -40,5 +42,21 @@ func TestUnsealedUploadThatMayPrecedeADeleteIsSuperseded(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, test.isSuperseded, isSuperseded, name)
 		require.Equal(t, test.lacksCopies, s.lacksCopies(found), name)
+	}
+}
+
+// An unsearched disk may hold an upload between the indexed version and its repetition.
+func TestRepeatedUnsealedUploadReturnsWhileADiskIsUnsearched(t *testing.T) {
+	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, database.Close()) }()
+	s := &salvager{records: &recordTable{database: database}, history: &indexquery.RestoreHistory{
+		Points: []indexquery.RestorePoint{{Generation: 18, Kind: model.RestoreBackup}},
+	}}
+	records := []record{{StoredRecord: wire.StoredRecord{Ref: model.BlobRef{ID: model.FirstBlobID(19)}}}}
+	for s.unsearchedCount = range 2 {
+		repeated, err := s.listRepeatedPieces(records, nil, []*model.Object{{}})
+		require.NoError(t, err)
+		require.Len(t, repeated, s.unsearchedCount)
 	}
 }
