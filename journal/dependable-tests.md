@@ -80,3 +80,7 @@ only holder of its blob did not answer within 8 s. The test is unchanged, so it 
 `TestWritesAfterRollbackSurviveReturnOfIntactMember` once found no leader. The member had acknowledged one more entry between the copy of its disk and the leader's kill. So it learned of its
 rollback and became a learner, which rightly left no majority while the third member was down. The test is about a rollback that nobody can detect, so the member now stays paused
 until the kill. Its assertions and limits are unchanged.
+
+## A count of calls failed once
+
+`TestPassesOverloadOnWithoutRepeatedWrites` counted 19 calls instead of at most 9, once, under the race detector at a load average above 100. The cause was not found, and the test is unchanged.

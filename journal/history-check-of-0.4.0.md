@@ -46,3 +46,5 @@ Three runs first reported violations that were errors of the harness. An upgrade
 Four histories exceeded the search budget. Two looked legal on inspection, and [a review](review-of-changed-tests.md#two-inconclusive-histories) found legal orders for the others.
 
 The random load missed [an abandoned DELETE behind nginx](bug-nginx-write-without-body.md) and three outages, which the same test found with directed scenarios.
+
+After the last fix (612e127), 24,608 requests under 48 faults showed no violation, and one of 236 histories exceeded the search budget. Shortly before, 45,908 requests under 75 faults had shown none.

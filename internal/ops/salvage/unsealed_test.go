@@ -53,7 +53,9 @@ func TestRepeatedUnsealedUploadReturnsWhileADiskIsUnsearched(t *testing.T) {
 	s := &salvager{records: &recordTable{database: database}, history: &indexquery.RestoreHistory{
 		Points: []indexquery.RestorePoint{{Generation: 18, Kind: model.RestoreBackup}},
 	}}
-	records := []record{{StoredRecord: wire.StoredRecord{Ref: model.BlobRef{ID: model.FirstBlobID(19)}}}}
+	records := []record{{StoredRecord: wire.StoredRecord{
+		Bucket: "photos", Ref: model.BlobRef{ID: model.FirstBlobID(19)},
+	}}}
 	for s.unsearchedCount = range 2 {
 		repeated, err := s.listRepeatedPieces(records, nil, []*model.Object{{}})
 		require.NoError(t, err)
