@@ -4,14 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
-	"runtime"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"photostore/internal/ops/devcluster"
 )
@@ -43,13 +44,12 @@ func WaitUntil(t testing.TB, check func() error) {
 	}
 }
 
-// acquireResource waits for one of count resources that all test processes on the machine share,
-// and holds it until the returned lock is closed. It prefers high indexes, which leaves the low ones to
-// processes with a smaller count. The lock is an abstract socket, which all users share, as they share the ports.
-func acquireResource(t testing.TB, kind string, count int, isUsable func(index int) bool) (int, io.Closer) {
+// acquireResource waits for one of the resources that all test processes on the machine share, and holds it until
+// the returned lock is closed. The lock is an abstract socket, which all users share, as they share the ports.
+func acquireResource(t testing.TB, kind string, indexes []int, isUsable func(index int) bool) (int, io.Closer) {
 	t.Helper()
 	for {
-		for index := count - 1; index >= 0; index-- {
+		for _, index := range indexes {
 			lock, err := net.Listen("unix", fmt.Sprintf("@photostore-test-%s-%d", kind, index))
 			if errors.Is(err, syscall.EADDRINUSE) {
 				continue
@@ -64,10 +64,20 @@ func acquireResource(t testing.TB, kind string, count int, isUsable func(index i
 	}
 }
 
+// acquireProcessors locks one of the processors on which this process may run, so test runs with disjoint
+// affinities do not wait for each other.
 func acquireProcessors(t testing.TB) io.Closer {
 	t.Helper()
-	clusterCount := max(runtime.NumCPU()/processorsPerCluster, 2)
-	_, lock := acquireResource(t, "processors", clusterCount, func(int) bool { return true })
+	var affinity unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &affinity))
+	var processors []int
+	for processor := 0; len(processors) < affinity.Count(); processor++ {
+		if affinity.IsSet(processor) {
+			processors = append(processors, processor)
+		}
+	}
+	processors = processors[:min(len(processors), max(len(processors)/processorsPerCluster, 2))]
+	_, lock := acquireResource(t, "processors", processors, func(int) bool { return true })
 	return lock
 }
 
@@ -82,7 +92,7 @@ func ReserveProcessors(t testing.TB) {
 // ReservePorts returns the first of 200 ports that no other test uses until this one ends.
 func ReservePorts(t testing.TB) int {
 	t.Helper()
-	index, lock := acquireResource(t, "ports", portBlockCount, func(index int) bool {
+	index, lock := acquireResource(t, "ports", rand.Perm(portBlockCount), func(index int) bool {
 		return devcluster.CheckPortFree(firstPort+portBlockSize*index) == nil
 	})
 	t.Cleanup(func() { lock.Close() })
@@ -100,7 +110,7 @@ var fixedPortsReservation struct {
 func ReserveFixedPorts(t testing.TB) int {
 	t.Helper()
 	fixedPortsReservation.once.Do(func() {
-		_, lock := acquireResource(t, "fixed-ports", 1, func(int) bool { return true })
+		_, lock := acquireResource(t, "fixed-ports", []int{0}, func(int) bool { return true })
 		fixedPortsReservation.locks = []io.Closer{lock, acquireProcessors(t)}
 	})
 	return fixedPort

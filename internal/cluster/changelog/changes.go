@@ -4,7 +4,6 @@ import (
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/wire"
 )
 
 // ChangedKey is a key that a command names.
@@ -22,7 +21,7 @@ type ChangedKey struct {
 
 // ListChangedKeys returns the keys whose versions entries may have changed, in log order. A key can occur
 // several times, and also for a command that the index has rejected.
-func ListChangedKeys(entries []wire.LogEntry) (keys []ChangedKey) {
+func ListChangedKeys(entries []model.LogEntry) (keys []ChangedKey) {
 	for _, entry := range entries {
 		var batch indexcmd.Batch
 		// The index refuses a proposal that is no batch.

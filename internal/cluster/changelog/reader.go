@@ -35,7 +35,7 @@ var (
 
 // Page is a run of consecutive entries, which may be empty.
 type Page struct {
-	Entries []wire.LogEntry
+	Entries []model.LogEntry
 	// End is the position after the last entry.
 	End model.Witness
 	// IsCurrent is set if End covers every change that was acknowledged before the call.

@@ -16,6 +16,8 @@ const (
 	Format3 Format = 3
 	// Format4 is the format of release 0.4.0.
 	Format4 Format = 4
+	// Format5 is the format of release 0.5.0.
+	Format5 Format = 5
 	// NewestFormat is the format of a new cluster.
-	NewestFormat = Format4
+	NewestFormat = Format5
 )

@@ -6,6 +6,14 @@ type Proposal struct {
 	Data  []byte
 }
 
+// LogEntry is one entry of the Raft log. Archives and the recovery log store it.
+type LogEntry struct {
+	_  struct{} `cbor:",toarray"`
+	ID EntryID
+	// Proposal is an encoded indexcmd.Batch. It is empty if the entry does not concern the index.
+	Proposal []byte
+}
+
 // AppliedPosition is the part of the Raft log that a state machine has applied.
 type AppliedPosition struct {
 	Index LogIndex `cbor:"1,keyasint,omitempty"`

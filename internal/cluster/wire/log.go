@@ -10,19 +10,11 @@ var MethodReadLog = rpc.Method[model.Witness, LogPage]{Name: "raft.log.read", La
 
 // LogPage is a run of consecutive committed entries.
 type LogPage struct {
-	Entries []LogEntry `cbor:"1,keyasint,omitempty"`
+	Entries []model.LogEntry `cbor:"1,keyasint,omitempty"`
 	// IsCurrent is set if no entry after the page was acknowledged before the request was sent.
 	IsCurrent bool `cbor:"2,keyasint,omitempty"`
 	// IsTruncated is set if the member no longer stores the next entry.
 	IsTruncated bool `cbor:"3,keyasint,omitempty"`
 	// IsOtherHistory is set if the group's log does not contain the requested entry, as after a restore.
 	IsOtherHistory bool `cbor:"4,keyasint,omitempty"`
-}
-
-// LogEntry is one entry of the Raft log. An archive stores it.
-type LogEntry struct {
-	_  struct{} `cbor:",toarray"`
-	ID model.EntryID
-	// Proposal is an encoded indexcmd.Batch. It is empty if the entry does not concern the index.
-	Proposal []byte
 }

@@ -72,7 +72,7 @@ func (f *fixture) startChain(number uint64) {
 	f.t.Cleanup(f.writer.closeSegment)
 }
 
-func (f *fixture) applyCommand(milliseconds int, command indexcmd.Command) wire.LogEntry {
+func (f *fixture) applyCommand(milliseconds int, command indexcmd.Command) model.LogEntry {
 	f.end.Index++
 	data := codec.Marshal(indexcmd.Batch{
 		Version: 1, Cluster: 1, Time: getTestTime(milliseconds).UnixMilli(), Commands: []indexcmd.Command{command},
@@ -85,7 +85,7 @@ func (f *fixture) applyCommand(milliseconds int, command indexcmd.Command) wire.
 	require.Equal(f.t, []indexcmd.CommandResult{{}}, result.Results)
 	f.checksums[f.end.Index], err = f.index.PrepareChecksum()(f.t.Context())
 	require.NoError(f.t, err)
-	return wire.LogEntry{ID: f.end.GetEntryID(), Proposal: data}
+	return model.LogEntry{ID: f.end.GetEntryID(), Proposal: data}
 }
 
 func (f *fixture) runSeconds(count int) {
@@ -97,7 +97,7 @@ func (f *fixture) runSeconds(count int) {
 			WallTime: getTestTime(start + 900 + f.leaderClockError).UnixMilli(),
 		}
 		bucket := &model.Bucket{Name: fmt.Sprint("bucket-", f.second)}
-		entries := []wire.LogEntry{
+		entries := []model.LogEntry{
 			f.applyCommand(start+500+f.clientClockError, indexcmd.Command{CreateBucket: bucket}),
 			f.applyCommand(start+900+f.leaderClockError,
 				indexcmd.Command{Maintenance: &indexcmd.Maintenance{AdvanceClock: clock}}),
@@ -392,7 +392,7 @@ func TestFrameOpensOnlyWithItsRecoveryKey(t *testing.T) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(encodeFrame(frame{Entries: codec.Marshal([]wire.LogEntry{{Proposal: []byte("proposal")}})}))
+	f.Add(encodeFrame(frame{Entries: codec.Marshal([]model.LogEntry{{Proposal: []byte("proposal")}})}))
 	f.Fuzz(func(t *testing.T, stored []byte) {
 		if content, err := readFrame(bytes.NewReader(stored)); err == nil {
 			reread, err := readFrame(bytes.NewReader(encodeFrame(content)))

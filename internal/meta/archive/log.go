@@ -19,7 +19,6 @@ import (
 	"photostore/internal/base/fsync"
 	"photostore/internal/cluster/changelog"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/wire"
 )
 
 const (
@@ -36,7 +35,7 @@ const (
 type frame struct {
 	// Previous is the entry before the first of the frame. It links the frames, so a gap or a fork shows.
 	Previous model.Witness `cbor:"1,keyasint"`
-	// Entries is an encoded, non-empty []wire.LogEntry, which may be encrypted.
+	// Entries is an encoded, non-empty []model.LogEntry, which may be encrypted.
 	Entries []byte `cbor:"2,keyasint"`
 	// ReceivedAt is when the entries were received, in milliseconds since the Unix epoch.
 	ReceivedAt int64 `cbor:"3,keyasint,omitempty"`
@@ -148,7 +147,7 @@ type logScanner struct {
 	// recoveryKey is nil if the operator gave none.
 	recoveryKey *RecoveryKey
 	// visit is nil for a scan that does not decode the entries.
-	visit func(previous model.Witness, entries []wire.LogEntry) error
+	visit func(previous model.Witness, entries []model.LogEntry) error
 	// filterSegment, unless nil, skips each segment but the last by not calling scan.
 	filterSegment func(path string, lastIndex uint64, scan func() error) error
 	// receivedAt is the follower's clock when it received the last visited frame.
@@ -228,7 +227,7 @@ func (s *logScanner) scanSegment(path string, lastIndex model.LogIndex) error {
 	return nil
 }
 
-func (s *logScanner) decodeEntries(content frame) (entries []wire.LogEntry, last model.EntryID, err error) {
+func (s *logScanner) decodeEntries(content frame) (entries []model.LogEntry, last model.EntryID, err error) {
 	if s.visit == nil && content.Last.Index != 0 {
 		return nil, content.Last.GetEntryID(), nil
 	}

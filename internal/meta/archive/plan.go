@@ -10,7 +10,6 @@ import (
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/wire"
 )
 
 // replayPlan names a checkpoint, and the last entry of its chain to apply to it.
@@ -113,7 +112,7 @@ type cutFinder struct {
 // scanLog visits the entries that a restore from the checkpoint at index needs.
 func (f *cutFinder) scanLog(scanned *chain, recoveryKey *RecoveryKey, index uint64) error {
 	scanner := logScanner{chain: scanned, recoveryKey: recoveryKey}
-	scanner.visit = func(_ model.Witness, entries []wire.LogEntry) error {
+	scanner.visit = func(_ model.Witness, entries []model.LogEntry) error {
 		for _, entry := range entries {
 			if f.visitEntry(entry, scanner.receivedAt) {
 				return errScanStopped
@@ -124,7 +123,7 @@ func (f *cutFinder) scanLog(scanned *chain, recoveryKey *RecoveryKey, index uint
 	return scanner.scanFrom(index)
 }
 
-func (f *cutFinder) visitEntry(entry wire.LogEntry, receivedAt time.Time) (isCutFound bool) {
+func (f *cutFinder) visitEntry(entry model.LogEntry, receivedAt time.Time) (isCutFound bool) {
 	clientTime, leaderTime, isFromClient := decodeTimes(entry.Proposal)
 	if !leaderTime.IsZero() {
 		f.leaderTime, f.receivedAt = leaderTime, receivedAt

@@ -6,7 +6,6 @@ import (
 
 	"photostore/internal/cluster/changelog"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/wire"
 )
 
 // ReadLogAfter passes the archived entries after position to visit, in order and without a gap. A
@@ -26,7 +25,7 @@ func ReadLogAfter(
 		return fmt.Errorf("%s does not hold the log entry after %d", directory, position.Index)
 	}
 	scanner := logScanner{chain: chains[index], recoveryKey: recoveryKey}
-	scanner.visit = func(previous model.Witness, entries []wire.LogEntry) error {
+	scanner.visit = func(previous model.Witness, entries []model.LogEntry) error {
 		previousID := previous.GetEntryID()
 		for len(entries) > 0 && previousID.Index < uint64(position.Index) {
 			previousID, entries = entries[0].ID, entries[1:]

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus/checkpoint"
 	"photostore/internal/meta/consensus/replica"
 	"photostore/internal/meta/index"
@@ -100,7 +99,7 @@ func (s Source) replayLog(ctx context.Context, plan replayPlan, rebuilt *index.I
 	if record.Group != plan.chain.Group || record.Applied.Index != plan.checkpoint.index {
 		return forkErr
 	}
-	applyEntries := func(previous model.Witness, entries []wire.LogEntry) error {
+	applyEntries := func(previous model.Witness, entries []model.LogEntry) error {
 		var proposals []model.Proposal
 		previousID, appliedIndex := previous.GetEntryID(), record.Applied.Index
 		for _, entry := range entries {

@@ -30,7 +30,6 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/wire"
 )
 
 // logReadDuration keeps the number of synced writes in a simulated day low.
@@ -42,7 +41,7 @@ var mockSourceBucket = &model.Bucket{ID: 1, Name: "photos"}
 type mockSites struct {
 	mutex               sync.Mutex
 	source, destination map[string]string // destination is nil if its bucket does not exist.
-	log                 []wire.LogEntry
+	log                 []model.LogEntry
 	report              model.MirrorReport
 	restores            indexquery.RestoreHistory
 	isUnreachable       bool
@@ -91,7 +90,7 @@ func (s *mockSites) changeSource(key, content string) {
 // appendCommand needs mutex.
 func (s *mockSites) appendCommand(command indexcmd.Command) {
 	batch := indexcmd.Batch{Time: time.Now().UnixMilli(), Commands: []indexcmd.Command{command}}
-	s.log = append(s.log, wire.LogEntry{Proposal: codec.Marshal(batch)})
+	s.log = append(s.log, model.LogEntry{Proposal: codec.Marshal(batch)})
 }
 
 func (s *mockSites) Resolve(_ context.Context, _, _, key string, _ model.VersionID) (metaclient.Resolution, error) {

@@ -70,7 +70,9 @@ func (s *Stream) Handshake(
 }
 
 // ProtocolNames has the ALPN name of each model.Format, newest first.
-var ProtocolNames = [model.NewestFormat]string{"photostore/4", "photostore/3", "photostore/2", "photostore/1"}
+var ProtocolNames = [model.NewestFormat]string{
+	"photostore/5", "photostore/4", "photostore/3", "photostore/2", "photostore/1",
+}
 
 func parseProtocolName(name string) model.Format {
 	for index, candidate := range ProtocolNames {

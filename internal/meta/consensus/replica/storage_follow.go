@@ -25,7 +25,7 @@ func (s *Storage) ReadLog(after, applied model.Witness) (*wire.LogPage, error) {
 		return nil, err
 	}
 	page := &wire.LogPage{
-		Entries: make([]wire.LogEntry, len(entries)), IsCurrent: len(entries) == int(applied.Index-after.Index),
+		Entries: make([]model.LogEntry, len(entries)), IsCurrent: len(entries) == int(applied.Index-after.Index),
 	}
 	for index, entry := range entries {
 		page.Entries[index].ID = model.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}

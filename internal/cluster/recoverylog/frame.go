@@ -1,0 +1,58 @@
+// Package recoverylog defines the copy of the committed Raft log that the data nodes keep, from which a restore
+// rebuilds the exact index.
+//
+// The leader appends each run of committed entries as a Frame to the tail files of a few data nodes, the log nodes.
+// No response depends on an entry until a write quorum of them has synced it (invariant I8). Older entries move
+// into segments, which are ordinary objects and lead back to a checkpoint of the index.
+package recoverylog
+
+import (
+	"cmp"
+
+	"photostore/internal/cluster/model"
+)
+
+// Epoch orders the cold starts and restores of a cluster. Terms only identify entries. The high 32 bits are a
+// counter, and the low 32 bits are random, so that two groups that start at once choose different epochs.
+type Epoch uint64
+
+// GetSuccessor returns an epoch above every epoch that has the counter of e.
+func (e Epoch) GetSuccessor(random uint32) Epoch { return (e>>32+1)<<32 | Epoch(random) }
+
+// FrameHeader is the part of a Frame that a log node can read. It holds no key, name or metadata of an object.
+type FrameHeader struct {
+	Cluster model.ClusterID `cbor:"1,keyasint"`
+	Lineage model.Lineage   `cbor:"2,keyasint,omitempty"`
+	Epoch   Epoch           `cbor:"3,keyasint"`
+	// The frame holds the entries after Previous through Last. A write quorum has stored Previous already.
+	Previous model.EntryID `cbor:"4,keyasint"`
+	Last     model.EntryID `cbor:"5,keyasint"`
+	// Nodes is in force at Previous, and receives the frame. NextNodes is in force after Last.
+	// A frame ends at the first entry that changes the set.
+	Nodes     NodeSet `cbor:"6,keyasint"`
+	NextNodes NodeSet `cbor:"7,keyasint"`
+	// Members has the addresses of the metadata nodes.
+	Members []string `cbor:"8,keyasint,omitempty"`
+	// NewestSegment was committed at or before Previous. It is zero until the first checkpoint is complete.
+	NewestSegment SegmentRef `cbor:"9,keyasint,omitzero"`
+}
+
+// Compare orders frames by epoch, and then by their last entry's index. The greatest one ends the log.
+func (h *FrameHeader) Compare(other *FrameHeader) int {
+	return cmp.Or(cmp.Compare(h.Epoch, other.Epoch), cmp.Compare(h.Last.Index, other.Last.Index))
+}
+
+// Frame is a run of consecutive committed entries.
+type Frame struct {
+	Header  FrameHeader   `cbor:"1,keyasint"`
+	Entries SealedEntries `cbor:"2,keyasint"`
+}
+
+// SegmentRef lets a restore read a segment without an index or a placement map.
+type SegmentRef struct {
+	// Last is the segment's last entry. A log node may erase the frames that end at or before it.
+	Last model.EntryID `cbor:"1,keyasint"`
+	// Blobs and Seals are those of the segment's object.
+	Blobs []model.BlobRef `cbor:"2,keyasint"`
+	Seals model.Seals     `cbor:"3,keyasint"`
+}

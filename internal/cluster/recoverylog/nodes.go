@@ -1,0 +1,47 @@
+package recoverylog
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/model"
+)
+
+// TailID is drawn at random when a tail file is created. A node whose file is lost or damaged gets another one, and
+// is then no longer the log node that a NodeSet names.
+type TailID uint64
+
+// Node is one member of a NodeSet.
+type Node struct {
+	Tail TailID       `cbor:"1,keyasint"`
+	Disk model.DiskID `cbor:"2,keyasint"`
+	// Name and Address are those at the time of the set's creation. They only help to find the node.
+	Name    string `cbor:"3,keyasint"`
+	Address string `cbor:"4,keyasint"`
+	// Domain numbers the node's failure domain within its set. The set's creator chooses the widest level, of zone,
+	// rack, host and node, at which the set has three domains.
+	Domain int `cbor:"5,keyasint"`
+}
+
+// NodeSet names the log nodes. Its quorums depend on the stored set alone, never on which nodes are up.
+// The zero value has no nodes, as in a cluster that no data node has joined.
+type NodeSet struct {
+	Nodes []Node `cbor:"1,keyasint,omitempty"`
+	// QuorumSize is min(replica count, len(Nodes)/2+1).
+	QuorumSize int `cbor:"2,keyasint,omitempty"`
+}
+
+// IsWriteQuorum reports whether the nodes that isSelected selects may store a frame by themselves: QuorumSize
+// nodes, in at least two domains if that is more than one node. An empty set has no write quorum.
+func (s NodeSet) IsWriteQuorum(isSelected func(Node) bool) bool {
+	selected := slices.DeleteFunc(slices.Clone(s.Nodes), func(node Node) bool { return !isSelected(node) })
+	if len(selected) == 0 || len(selected) < s.QuorumSize {
+		return false
+	}
+	return s.QuorumSize == 1 ||
+		slices.ContainsFunc(selected, func(node Node) bool { return node.Domain != selected[0].Domain })
+}
+
+// IsSealQuorum reports whether the nodes that hasAnswered selects intersect every write quorum.
+func (s NodeSet) IsSealQuorum(hasAnswered func(Node) bool) bool {
+	return !s.IsWriteQuorum(func(node Node) bool { return !hasAnswered(node) })
+}

@@ -1,0 +1,42 @@
+package recoverylog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+)
+
+func TestSealedEntriesOpenOnlyUnchanged(t *testing.T) {
+	key := model.GenerateDataKey()
+	entries := []model.LogEntry{{ID: model.EntryID{Term: 7, Index: 3}, Proposal: make([]byte, 100_000)}}
+	sealed := SealEntries(&key, entries)
+	opened, err := sealed.Open(&key)
+	require.NoError(t, err)
+	assert.Equal(t, entries, opened)
+
+	sealed.Ciphertext[70_000] ^= 1
+	_, err = sealed.Open(&key)
+	assert.Equal(t, model.CodeBlobCorrupt, model.CodeOf(err))
+}
+
+func TestEverySealQuorumIntersectsEveryWriteQuorum(t *testing.T) {
+	set := NodeSet{QuorumSize: 3}
+	for index := range 9 {
+		set.Nodes = append(set.Nodes, Node{Tail: TailID(index), Domain: index % 3})
+	}
+	selectNodes := func(mask int) func(Node) bool { return func(node Node) bool { return mask>>node.Tail&1 == 1 } }
+	const firstDomain, allNodes = 0b001001001, 0b111111111
+	assert.False(t, set.IsWriteQuorum(selectNodes(firstDomain)))
+	assert.True(t, set.IsWriteQuorum(selectNodes(0b000001011)))
+	assert.True(t, set.IsSealQuorum(selectNodes(allNodes&^firstDomain)))
+	for sealMask := range allNodes + 1 {
+		for writeMask := range allNodes + 1 {
+			if sealMask&writeMask == 0 {
+				require.False(t, set.IsSealQuorum(selectNodes(sealMask)) && set.IsWriteQuorum(selectNodes(writeMask)))
+			}
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package wire
+
+import (
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/rpc"
+)
+
+// The methods of a data node's tail file, from model.Format5 on. They need no registration, since a cold start
+// calls them before the group serves. Each fails with model.CodeWrongCluster if the disk belongs to another cluster.
+var (
+	// MethodAppendFrame syncs a frame and promises its epoch, unless the node has promised a higher one.
+	MethodAppendFrame = rpc.Method[AppendFrameRequest, TailState]{Name: "tail.append", Lane: rpc.LaneControl}
+	// MethodSealTail syncs the promise to refuse every lower epoch, unless the node has promised a higher one.
+	// With epoch 0 it only reads the state.
+	MethodSealTail = rpc.Method[SealTailRequest, TailState]{Name: "tail.seal", Lane: rpc.LaneControl}
+	// MethodReadTail returns frames that the file still holds.
+	MethodReadTail = rpc.Method[ReadTailRequest, TailPage]{Name: "tail.read", Lane: rpc.LaneBackground}
+)
+
+// AppendFrameRequest fails with model.CodeNotFound unless the node's file is Tail.
+type AppendFrameRequest struct {
+	Tail  recoverylog.TailID `cbor:"1,keyasint"`
+	Frame recoverylog.Frame  `cbor:"2,keyasint"`
+}
+
+// SealTailRequest addresses whichever file the node has.
+type SealTailRequest struct {
+	// Cluster may be zero if Epoch is.
+	Cluster model.ClusterID   `cbor:"1,keyasint,omitempty"`
+	Epoch   recoverylog.Epoch `cbor:"2,keyasint,omitempty"`
+}
+
+// TailState is durable on the node. A request was refused if PromisedEpoch exceeds its epoch.
+type TailState struct {
+	Tail          recoverylog.TailID `cbor:"1,keyasint"`
+	PromisedEpoch recoverylog.Epoch  `cbor:"2,keyasint,omitempty"`
+	// Newest is the greatest header that the node was ever sent, even if its entries are erased. It is nil if there
+	// was none, and in the answer to an accepted MethodAppendFrame.
+	Newest *recoverylog.FrameHeader `cbor:"3,keyasint,omitempty"`
+}
+
+// ReadTailRequest selects the frames that end after AfterIndex.
+type ReadTailRequest struct {
+	Cluster    model.ClusterID `cbor:"1,keyasint"`
+	AfterIndex uint64          `cbor:"2,keyasint,omitempty"`
+	// Cursor is zero, or the NextCursor of the previous page.
+	Cursor uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// TailPage has frames in the order of their arrival. They may overlap, leave gaps and belong to several epochs.
+type TailPage struct {
+	Frames []recoverylog.Frame `cbor:"1,keyasint,omitempty"`
+	// NextCursor is zero on the last page.
+	NextCursor uint64 `cbor:"2,keyasint,omitempty"`
+}
