@@ -234,432 +234,4 @@ These entries record series of runs and readings of the code.
 
 ## Bugs
 
-Each entry says who found a bug of release 0.3.0 or of a fix, how it showed, its cause, its fix with the cost, and its test.
-
-- [Returning to the former directories after a restore fenced the group](bug-abandoned-restore-fences-former-directories.md)
-- [Abandoned writes behind nginx hold the gateway's connections](bug-abandoned-writes-hold-connections.md)
-- [A second restore duplicated an upload whose re-encryption the first had not seen](bug-absent-reencryption-returns-twice.md)
-- [A gateway crashed at its start under an address-space limit](bug-address-space-limit.md)
-- [After `open --key`, the admitted key's conditional writes got 503](bug-admitted-key-conditional-write.md)
-- [No alert fired for an archive that stopped in its first 30 minutes](bug-alert-misses-young-archive.md)
-- [The archive cannot restore to its end after a gap (open)](bug-archive-end-after-a-gap.md)
-- [The archive removed its last intact checkpoint](bug-archive-expires-last-intact-checkpoint.md)
-- [The refusal of a damaged archive named nothing that could be restored](bug-archive-refusal-without-remedy.md)
-- [`aws s3 sync` omits a file after a gateway dies behind HAProxy](bug-aws-sync-omits-files.md)
-- [A backdated version landed below earlier writes](bug-backdated-too-far.md)
-- [A hash match dropped an acknowledged copy](bug-backdating-by-hash.md)
-- [`backup` failed if its source stopped during the download](bug-backup-ends-with-its-source.md)
-- [`backup` hung if the disk of the first member hung](bug-backup-hangs-on-hung-member.md)
-- [A transfer in progress lost its memory to new ones](bug-begun-transfer-loses-its-memory.md)
-- [Cached bucket settings exceeded a gateway's memory](bug-bucket-cache-exceeds-memory.md)
-- [`bucket list` missed a version that was backdated later](bug-bucket-list-misses-backdated-version.md)
-- [ListBuckets ignored `bucket-region`](bug-bucket-region-ignored.md)
-- [Bucket settings exceeded a member's memory](bug-bucket-settings-exceed-member-memory.md)
-- [Vnodes move among equal, healthy disks](bug-busy-disks-defeat-steering.md)
-- [A restore loses the deletes and other changes that follow the backup (open)](bug-changes-after-the-backup.md)
-- [`check-erased` passed after a restore while old versions were readable](bug-check-erased-after-restore.md)
-- [`check-erased` forgot an unregistered disk](bug-check-erased-forgets-unknown-disk.md)
-- [`check-erased` ignored replaced disks](bug-check-erased-ignores-replaced-disks.md)
-- [`check-erased` missed the blobs of a backdated PUT](bug-check-erased-misses-backdated-put.md)
-- [`check-erased` missed an overwritten version that was copied back after `open`](bug-check-erased-misses-late-copy-back.md)
-- [`check-erased` missed the blobs of an interrupted PUT](bug-check-erased-misses-unfinished-put.md)
-- [`check-erased` missed a disk that joined after the backup](bug-check-erased-misses-unknown-disk.md)
-- [After an upgrade, `check-erased` named a tag that no blob held](bug-check-erased-names-unsealed-tag.md)
-- [`check-erased` skipped an archive behind a symbolic link](bug-check-erased-skips-linked-archive.md)
-- [`check-stop` allowed stopping the last source](bug-check-stop-allowed-last-source.md)
-- [After a kill during its start, a member called its intact index corrupt](bug-checkpoint-without-manifest.md)
-- [Skew between gateways made an overwritten upload current after a restore](bug-clock-skew-reorders-uploads.md)
-- [A brief backward clock step stopped a sole member's lifecycle rules](bug-clock-step-delays-lifecycle.md)
-- [A lifecycle rule aborted uploads in a closed cluster](bug-closed-cluster-aborts-uploads-by-rule.md)
-- [A PUT that got 412 replaced the object after a restore](bug-collected-failure-record.md)
-- [`collection off` failed while all data nodes were down](bug-collection-off-needs-data-nodes.md)
-- [`collection off` failed while a restarted group waited for its data nodes](bug-collection-off-refused-after-group-restart.md)
-- [A commit was acknowledged although no data node had stored its witness](bug-commit-acknowledged-without-witness.md)
-- [A completion after a restore was acknowledged without its bytes](bug-completion-with-collected-part.md)
-- [Two runs of finish-restore duplicated versions](bug-concurrent-salvage.md)
-- [Acknowledged conditional uploads were not copied back](bug-conditional-upload-not-copied-back.md)
-- [Writes behind nginx deadlocked at the connection limit](bug-confirmations-deadlock-at-connection-limit.md)
-- [A hung console showed an old outage, with a new time](bug-console-shows-old-outage.md)
-- [A backup between salvage and the copy back returned a re-encrypted upload twice](bug-continued-restore-duplicates-reencryption.md)
-- [A continued restore took the kind of the restore that continued it](bug-continued-restore-loses-its-kind.md)
-- [A continued restore lost an upload with the bytes of an earlier version](bug-continued-restore-loses-reverted-edit.md)
-- [Fifteen contradictions in the manual](bug-contradictions-in-the-manual.md)
-- [After an upgrade during a restore of 0.2.0, the copy back left overwrites and revived a bucket](bug-copy-back-misjudges-restore-of-old-release.md)
-- [finish-restore copied nothing back after salvage and collection on](bug-copy-back-skipped.md)
-- [A backup or snapshot stayed with a source whose disk had become very slow](bug-copy-stays-with-slow-member.md)
-- [A corrected slow clock stays in a stopped mirror's lag (open)](bug-corrected-slow-clock-ages-stopped-mirror.md)
-- [One corrupt block made a member exit after every start](bug-corrupt-block-crash-loop.md)
-- [A member with a corrupt log exited before the others had elected a leader](bug-corrupt-member-exits-before-election.md)
-- [A crash just after a membership change left no leader](bug-crash-after-member-change.md)
-- [A damaged checkpoint blocked all retention](bug-damaged-checkpoint-blocks-retention.md)
-- [`check-erased` passed a node whose former flash directory held deleted bytes](bug-damaged-flash-list-is-forgotten.md)
-- [One flipped bit in a member's manifest made the data nodes delete acknowledged objects](bug-damaged-manifest.md)
-- [A rotated data key could be lost together with the index](bug-data-key-newer-than-backup.md)
-- [Date conditions missed some changes](bug-date-conditions-miss-changes.md)
-- [A date in a named zone was read as UTC](bug-date-in-a-named-zone.md)
-- [A key that was written once failed conditions on its own date](bug-date-shared-with-other-key.md)
-- [An overwrite got an earlier `Last-Modified`](bug-decreasing-last-modified.md)
-- [The mirror could not copy an object with 6 KiB of content headers and no type](bug-default-type-exceeds-header-limit.md)
-- [A delayed admin command could undo a later one](bug-delayed-admin-command.md)
-- [A delayed registration superseded a running node](bug-delayed-registration.md)
-- [A delayed write revived an object in a bucket that was deleted and created again](bug-delayed-write-in-recreated-bucket.md)
-- [finish-restore created a deleted bucket again](bug-deleted-bucket-returns.md)
-- [A new object passed the date conditions of a deleted one](bug-deleted-date-is-forgotten.md)
-- [A key that may not delete destroyed objects by overwriting them](bug-deny-deletes-key-overwrites.md)
-- [A member that was known to differ stopped the intact leader](bug-differing-member-disputes-checksum.md)
-- [Members kept answering when no majority agreed on a checksum](bug-disputed-checksum.md)
-- [One key's XML bodies got those of other keys refused](bug-document-pool-without-shares.md)
-- [The gate refused requests of a backlog that was draining](bug-draining-backlog-refused.md)
-- [A draining gateway committed an upload that nginx had held](bug-draining-gateway-skips-confirmation.md)
-- [drop-lost took a replaced disk for an empty one](bug-drop-lost-ignores-replaced-disks.md)
-- [finish-restore dropped the objects of nodes that restarted](bug-drop-without-an-answer.md)
-- [A late disk lost the objects that were written after the restore](bug-dropped-upload-of-the-new-lineage.md)
-- [An upload with `Content-Encoding: my-aws-chunked` was refused](bug-encoding-contains-aws-chunked.md)
-- [Erased records counted as copies](bug-erased-records-counted-as-copies.md)
-- [`check-erased` certified an object whose bucket had just been deleted](bug-erasure-deleted-bucket.md)
-- [A fast clock let `check-erased` select a generation before the deletion](bug-erasure-fast-clock.md)
-- [`check-erased` certified a deleted version that was still readable](bug-erasure-hidden-version.md)
-- [`check-erased` missed deleted tags on the data disks](bug-erasure-misses-sealed-tags.md)
-- [`check-erased` missed tags that no change of tags in format 4 had removed](bug-erasure-misses-untracked-tags.md)
-- [A running node with a failed disk could be retired and forgotten too early](bug-failed-disk-removed-early.md)
-- [A restore made a failed upload current](bug-failed-upload-copied-back.md)
-- [The record of a failed write revived a deleted blob](bug-failed-write-revived-blob.md)
-- [With a data node down, a PUT that got 503 replaced the object after a restore](bug-failure-record-needs-every-owner.md)
-- [A fast follower made a new backup 20 hours old](bug-fast-follower-overstates-backup-age.md)
-- [One fast reading of the leader's clock ended `restore --until` early](bug-fast-leader-ends-restore-early.md)
-- [While a member was down, one fast member dated every upload in the future](bug-fast-member-dates-uploads.md)
-- [`finish-restore` did not wait for format 4](bug-finish-restore-runs-at-format-3.md)
-- [`finish-restore` skipped a late disk that had just registered](bug-finish-restore-skips-starting-disk.md)
-- [A backup from before the first upload lacked the first data key](bug-first-data-key-newer-than-backup.md)
-- [The test of returned space depended on the scheduler](bug-flaky-space-test.md)
-- [A flipped bit in `.flash-directories` let `check-erased` pass](bug-flipped-bit-in-flash-list.md)
-- [A forged request could use another key's queue](bug-forged-request-in-another-queue.md)
-- [A form's field with outer whitespace never compared equal to its mirrored copy](bug-form-field-outer-whitespace.md)
-- [A form was refused if its file name ended in a backslash](bug-form-file-name-backslash.md)
-- [The duplicate of a hedged write revived a deleted object of release 0.1.0](bug-format-1-duplicate-revives-object.md)
-- [A second restore made every later salvage of a fragment fail](bug-fragments-after-second-restore.md)
-- [fsck reported faults when it could not connect](bug-fsck-exit-status.md)
-- [`fsck` reported orphans directly after `finish-restore`](bug-fsck-orphans-after-restore.md)
-- [An archive on a full disk never removed its expired files](bug-full-archive-disk-never-expires.md)
-- [A full disk blocked a rebalancing](bug-full-disk-blocked-rebalancing.md)
-- [Full data disks without a `progress` file refuse deletes](bug-full-disk-without-progress-file.md)
-- [A metadata node stopped when other files took its disk's reserve](bug-full-metadata-disk-stops-node.md)
-- [A full node blocked the repair of its own damage](bug-full-node-blocked-repair.md)
-- [A full receiver blocked a retirement](bug-full-receiver-blocked-retirement.md)
-- [A full spool truncated downloads and failed uploads](bug-full-spool-truncates-downloads.md)
-- [One fast clock hid the age of all later backups](bug-future-backup-time.md)
-- [`check-erased` passed over a delete marker with a future date](bug-future-date-passes-check-erased.md)
-- [A gateway that started before its members kept using another cluster](bug-gateway-keeps-wrong-cluster.md)
-- [A member hung after a failed fsync](bug-hang-after-failed-sync.md)
-- [HAProxy could not return an object with many metadata fields](bug-haproxy-header-count.md)
-- [HAProxy dropped the request after an early refusal](bug-haproxy-hides-close.md)
-- [A header that stalled got status 400](bug-header-timeout-status.md)
-- [Huge pages let a metadata node exceed `--memory`](bug-huge-pages-exceed-memory.md)
-- [One hung disk stopped all writes](bug-hung-disk-stopped-writes.md)
-- [One hung disk failed commits if it was alone in the second rack](bug-hung-rack-fails-commits.md)
-- [A snapshot transfer from a member with a hung disk never ended](bug-hung-snapshot-source.md)
-- [A part that was sent twice failed the completion](bug-identical-part-fails-completion.md)
-- [The first write on an idle TLS connection got a needless 503](bug-idle-tls-connection-gets-503.md)
-- [Operations ignored conditions, ranges and checksums](bug-ignored-conditions-and-ranges.md)
-- [An unanswered PUT whose condition had never held replaced the object](bug-impossible-condition-copied-back.md)
-- [An upload stayed `incomplete` after its late disks had returned](bug-incomplete-after-late-disks.md)
-- [finish-restore --report omitted objects after an interruption](bug-incomplete-restore-report.md)
-- [A truncated or expired certificate replaced the working one](bug-invalid-certificate-is-loaded.md)
-- [After an upgrade, --keys did not publish what release 0.3.0 had copied back](bug-keys-ignore-former-copies.md)
-- [copy-back --keys published private objects](bug-keys-publish-private-copy.md)
-- [copy-back --keys replaced a version with an older one](bug-keys-revert-newer-version.md)
-- [After a fork, a late disk revived deleted versions](bug-late-disk-after-fork.md)
-- [After an upgrade during a restore of 0.2.0, late disks erased uploads](bug-late-disk-erases-uploads-after-old-restore.md)
-- [A late disk revived a purged key in a recreated bucket](bug-late-disk-revives-purged-key.md)
-- [Late disks left acknowledged multipart uploads as `incomplete`](bug-late-disks-leave-multipart-upload-incomplete.md)
-- [A request that had waited for the gateway looked new](bug-late-request-dates.md)
-- [Restoring an older and then a newer backup destroyed a multipart object](bug-later-backup-drops-salvaged-copies.md)
-- [A leader's wrong clock misreported the backup's age](bug-leader-clock-misreports-backup-age.md)
-- [A learner blocked the replacement of a corrupt index, and stopped uploads](bug-learner-blocks-the-group.md)
-- [A learner's clock changed a mirror's lag](bug-learner-clock-misreports-mirror.md)
-- [A learner counted toward the majority that rules out a rollback](bug-learner-confirms-a-term.md)
-- [A client's edit widened a lifecycle rule to the whole bucket](bug-lifecycle-filter-without-and.md)
-- [Limits of the signature protocols](bug-limits-of-signatures.md)
-- [A link that queued without loss was not bounded](bug-link-queues-without-loss.md)
-- [Slow readers of listings exceeded a gateway's memory](bug-listings-exceed-gateway-memory.md)
-- [One lost blob kept its partition from moving](bug-lost-blob-blocks-partition.md)
-- [A failed sync on a metadata node could lose its error text](bug-lost-sync-error.md)
-- [Damage to one member's older write-ahead log made the data nodes delete acknowledged objects](bug-lost-write-ahead-log.md)
-- [A power loss turned the check of the manifest off](bug-manifest-size-lost-at-power-loss.md)
-- [A walk of all manifests failed while the members ran two releases](bug-manifest-walk-fails-in-a-mixed-group.md)
-- [A walk of all manifests missed a version that became current](bug-manifest-walk-misses-a-promoted-version.md)
-- [A slow fetch of the placement map was repeated without end](bug-map-fetch-repeated-without-end.md)
-- [A version that a marker's removal promoted passed the date conditions of a removed one](bug-marker-removal-gives-stale-304.md)
-- [Delete markers displaced the versions that a lifecycle rule retains](bug-markers-count-as-retained-versions.md)
-- [`member add` called a data node "too old"](bug-member-add-of-data-node.md)
-- [`check-migration` took a policy with a condition for a public one](bug-migration-conditional-policy.md)
-- [`check-migration` ignored a policy that restricts a public ACL](bug-migration-deny-policy.md)
-- [The documented migration dropped user metadata](bug-migration-dropped-metadata.md)
-- [`check-migration` overlooked a condition on `s3:GetObjectVersion`](bug-migration-get-object-version.md)
-- [`check-migration` overlooked a dropped `md5chksum`](bug-migration-ignores-dropped-checksum.md)
-- [The check of a migration rejected metadata outside ASCII](bug-migration-metadata-encoding.md)
-- [The documented migration kept the old bytes of a multipart object](bug-migration-multipart-overwrite.md)
-- [A migration left a private object public](bug-migration-public-acl.md)
-- [The return from a migration overwrote the old store's objects](bug-migration-return-rewrites-originals.md)
-- [The documented migration omitted keys](bug-migration-skipped-keys.md)
-- [`check-migration` hung on a stalled connection](bug-migration-stalled-connection.md)
-- [The documented migration copied no object of another storage class](bug-migration-storage-class.md)
-- [`check-migration` reported public objects beside a conditional Allow](bug-migration-unconditional-allow.md)
-- [A migration misses a key that MinIO does not list](bug-migration-unlisted-minio-key.md)
-- [MinIO behind a proxy was not recognized](bug-minio-behind-a-proxy.md)
-- [`mirror accept` deleted last copies that `held.jsonl` had not listed](bug-mirror-accepts-unlisted-changes.md)
-- [A brief change of IgnorePublicAcls left copies public](bug-mirror-brief-acl-setting.md)
-- [A corrected clock skipped `--delete-delay`](bug-mirror-clock-step-skips-delay.md)
-- [A constant skew lengthened `--delete-delay` at each restart](bug-mirror-constant-skew-drops-downtime.md)
-- [After a correction of the mirror's fast clock, the lag read 0 s and `check-erased` passed](bug-mirror-corrected-clock-hides-lag.md)
-- [The status overcounted delayed deletes](bug-mirror-delayed-count.md)
-- [An object that was made private and then deleted stayed public at a mirror's destination](bug-mirror-delayed-delete-stays-public.md)
-- [A delete skipped `--delete-delay`](bug-mirror-delete-delay.md)
-- [Deletes stayed pending after both sites had removed the bucket](bug-mirror-delete-in-removed-bucket.md)
-- [A restart without a bucket hid its unsent deletes](bug-mirror-dropped-bucket.md)
-- [The mirror deleted the last copy of an object that the source had lost](bug-mirror-drops-last-copy.md)
-- [A start with the clock at 1970 skipped the log](bug-mirror-epoch-clock-skips-log.md)
-- [The mirror skipped an overwrite with an equal MD5 digest](bug-mirror-equal-md5.md)
-- [The mirror reported an erasure while a repeated delete still waited](bug-mirror-erasure-after-repeated-delete.md)
-- [An expiry at the destination started a full comparison](bug-mirror-expiry-starts-scan.md)
-- [The status counted a failed key several times](bug-mirror-failed-count.md)
-- [One failed part made the mirror send a whole multipart object again](bug-mirror-failed-part.md)
-- [A full destination deadlocked a hold](bug-mirror-full-destination-deadlocks-hold.md)
-- [A full destination stalled a hold's comparison until `mirror accept`](bug-mirror-full-destination-stalls-comparison.md)
-- [A change to a private ACL in a gap of the log left a hidden grant](bug-mirror-gap-keeps-hidden-acl.md)
-- [`mirror accept` deleted an object that was listed only as `replace`](bug-mirror-held-delete.md)
-- [Held replacements blocked the held deletes at a full destination](bug-mirror-held-replacements-block-deletes.md)
-- [A private photo stayed public at the destination](bug-mirror-hidden-acl.md)
-- [A hold of the mirror dropped a change to a private ACL](bug-mirror-hold-drops-acl-change.md)
-- [A hold of the mirror listed every private object](bug-mirror-hold-lists-private-objects.md)
-- [The mirror uploaded objects that were deleted at a restored destination](bug-mirror-hold-revives-deletes.md)
-- [One hung HeadBucket stopped the mirror for 20 s](bug-mirror-hung-lineage-check.md)
-- [The mirror changed another key's object at MinIO](bug-mirror-key-alias.md)
-- [The mirror's report wrote deleted keys into the index](bug-mirror-key-in-report.md)
-- [The mirror's lag exceeds 5 s at a slow destination (open)](bug-mirror-lag-at-a-slow-destination.md)
-- [The lag ignored the objects that a scan had not copied](bug-mirror-lag-during-scan.md)
-- [The status hid a write that could still arrive at the destination](bug-mirror-late-write.md)
-- [Without its source bucket, the mirror ignored a restore of the destination](bug-mirror-lineage-of-deleted-bucket.md)
-- [The mirror could not send long tags](bug-mirror-long-tags.md)
-- [The mirror took a maintenance page for a successful write](bug-mirror-maintenance-page.md)
-- [MinIO refused the mirror's signature of a header with Unicode whitespace](bug-mirror-minio-inner-whitespace.md)
-- [`mirror accept` never ended a hold while a destination bucket was missing](bug-mirror-missing-bucket-prolongs-hold.md)
-- [A mirror was healthy without its destination bucket](bug-mirror-missing-bucket.md)
-- [Restarts multiplied the rechecks of a mirror](bug-mirror-multiplied-rechecks.md)
-- [One restore of the destination began a hold for each bucket](bug-mirror-one-restore-two-holds.md)
-- [A salvaged object above 5 GiB could not be mirrored](bug-mirror-oversized-object.md)
-- [The mirror's key probe left a version and a marker](bug-mirror-probe-leaves-version.md)
-- [A proxy's 404 made the mirror drop deletes](bug-mirror-proxy-404.md)
-- [After a raised date, the hold for a restored destination revived a deleted object](bug-mirror-raised-date-revives-deletes.md)
-- [The retries of a refused bucket saturated the link](bug-mirror-refused-bucket-saturates-link.md)
-- [One refused destination bucket stopped the mirror of all buckets](bug-mirror-refused-bucket.md)
-- [The delete of a key that a proxy refuses failed for ever](bug-mirror-refused-delete.md)
-- [A refused lineage check permitted writes](bug-mirror-refused-lineage-check.md)
-- [The mirror ignored a restore of its destination](bug-mirror-restored-destination.md)
-- [A change of tags hid an emptied destination](bug-mirror-retagged-sample.md)
-- [The lag omitted accepted changes that a full destination refused](bug-mirror-retries-hide-lag.md)
-- [A rollback left a deleted key in the queue](bug-mirror-rollback-keeps-deleted-key.md)
-- [A second hold omitted the keys that were still held](bug-mirror-second-hold.md)
-- [The correction of a shared fast clock hid the lag](bug-mirror-shared-clock-hides-lag.md)
-- [A step of a shared clock skipped `--delete-delay`](bug-mirror-shared-clock-skips-delay.md)
-- [Two mirrors shared a name](bug-mirror-shared-name.md)
-- [The mirror skipped a repeated upload, and the copy expired](bug-mirror-skipped-renewal.md)
-- [With a slow clock, the hold for a restored destination revived deleted objects](bug-mirror-slow-clock-revives-deletes.md)
-- [On a slow link, the mirror's uploads all timed out together](bug-mirror-slow-link.md)
-- [A short step of the source's clock postponed deletes by a day](bug-mirror-source-clock-postpones-deletes.md)
-- [A forward step of both clocks shortened `--delete-delay` if the mirror was down](bug-mirror-step-during-downtime.md)
-- [One recheck or failed key turned off the check for an emptied destination](bug-mirror-suspended-target-check.md)
-- [Single timeouts reduced the mirror to eight transfers](bug-mirror-transfer-limit-collapses.md)
-- [The mirror could not sign metadata with Unicode spaces](bug-mirror-unicode-spaces.md)
-- [A failed key was missing from the held changes](bug-mirror-unlisted-failed-key.md)
-- [After a gap in the log, a deleted key stayed at MinIO](bug-mirror-unlisted-minio-key.md)
-- [With a directory of release 0.3.0, a gap left a deleted key at MinIO](bug-mirror-upgrade-lacks-copied-keys.md)
-- [A copy that outlasted a restore of the source was not listed](bug-mirror-upload-outlasts-restore.md)
-- [Waiting uploads of the mirror overwrote a restored destination](bug-mirror-waiting-upload-precedes-hold.md)
-- [A member without Pebble's format marker failed at every start](bug-missing-format-marker-blocks-start.md)
-- [The monitoring port kept incomplete requests for ever](bug-monitoring-port-without-timeout.md)
-- [CreateMultipartUpload ignored its condition](bug-multipart-creation-condition.md)
-- [A multipart upload of a key with a control character failed](bug-multipart-response-invalid-xml.md)
-- [Writes that had waited for an election got a needless 503](bug-needless-refusals-across-elections.md)
-- [A new leader allowed uploads for a moment although a metadata disk was full](bug-new-leader-ignores-full-disk.md)
-- [nginx announced keep-alive after an early refusal](bug-nginx-false-keep-alive.md)
-- [An upload that its client had abandoned undid later writes behind nginx](bug-nginx-hides-close.md)
-- [Writes left nginx's ports in TIME_WAIT](bug-nginx-keeps-time-wait.md)
-- [nginx logged usable presigned URLs](bug-nginx-logs-signatures.md)
-- [nginx sent an applied write to a second gateway](bug-nginx-resends-writes.md)
-- [Slow TLS handshakes made nginx answer 502](bug-nginx-slow-handshakes.md)
-- [nginx refused a small upload in small chunks](bug-nginx-small-chunks.md)
-- [An abandoned DELETE removed a later PUT behind nginx](bug-nginx-write-without-body.md)
-- [A data node named no cause when inodes ran out](bug-no-free-inodes.md)
-- [`version-id-marker=null` repeated versions](bug-null-version-marker.md)
-- [An old disk erased the last copies](bug-old-disk-erased-last-copies.md)
-- [One old disk of a removed member fenced a healthy group](bug-old-disk-of-removed-member-fences-group.md)
-- [After a restore from the survivor, the returning majority served deleted objects](bug-old-majority-serves-after-restore.md)
-- [An old restore blocked an undo after the upgrade](bug-old-restore-blocks-undo-after-upgrade.md)
-- [One host counted as two](bug-one-host-counted-as-two.md)
-- [One host's clock made lifecycle rules destroy new objects](bug-one-host-expires-objects.md)
-- [An overloaded gateway served clients that had left](bug-overload-serves-departed-clients.md)
-- [Overload is not always shed as intended (open)](bug-overload-shedding.md)
-- [An overwrite that 0.1.0 acknowledged after the backup was never copied back](bug-overwrite-of-format-1-stays-as-older.md)
-- [Overwrites fail on hard disks that have room (partly fixed)](bug-overwrites-outrun-compaction.md)
-- [The copy back took its own version for a client's write](bug-own-copy-counts-as-changed.md)
-- [A paced upload got 503 on a healthy cluster](bug-paced-upload-counts-as-delay.md)
-- [Compaction and repair filled disks with padding](bug-padded-copies-fill-disks.md)
-- [UploadPart refused the checksum type that minio-go sends](bug-part-checksum-type-refused.md)
-- [A part of 0.1.0 replaced an object in a restore](bug-part-of-format-1-replaces-object.md)
-- [A paused HAProxy forwarded writes that their clients had abandoned](bug-paused-haproxy-forwards-abandoned-writes.md)
-- [Pipelined writes of one key got 503](bug-pipelined-writes-refused.md)
-- [The preview of a restore ignored the end of a stale backup's log](bug-preview-ignores-log-tail.md)
-- [A raised date misled `undo`, the copy back and `check-erased`](bug-raised-date-misleads-undo-and-salvage.md)
-- [A read-only disk never registered](bug-read-only-disk-never-registered.md)
-- [The receipt of a dropped copy let a late disk erase an upload](bug-receipt-of-dropped-copy-erases-late-disk.md)
-- [An object in a recreated bucket passed the date conditions of a deleted one](bug-recreated-bucket-gives-stale-304.md)
-- [A bucket that an earlier restore had recreated got a deleted key back](bug-recreated-bucket-revives-deleted-key.md)
-- [A PUT in progress committed under the former key after `reencrypt`](bug-reencrypt-misses-put-in-progress.md)
-- [`data-key reencrypt` left an object under the former key](bug-reencrypt-skips-replaced-version.md)
-- [After a re-encryption, a second restore made an overwritten version current](bug-reencrypted-copy-returns-twice.md)
-- [A re-encrypted version with a future date replaced its overwrite after a restore](bug-reencrypted-future-date-follows-overwrite.md)
-- [A restore left the re-encrypted overwrites of a version with a future date](bug-reencrypted-overwrite-stays-as-older.md)
-- [A re-encrypted upload returned as two versions](bug-reencrypted-upload-twice.md)
-- [A re-encryption changed the bucket and the order of salvaged uploads](bug-reencryption-misleads-salvage.md)
-- [A refusal was reported as a missing leader](bug-refusal-reported-as-missing-leader.md)
-- [A refused `init` was missing from the admin log](bug-refused-init-not-logged.md)
-- [A refused upload without `Expect: 100-continue` is reset (open)](bug-refused-upload-is-reset.md)
-- [A restore makes an upload current that release 0.2.0 refused](bug-refused-upload-of-an-old-release.md)
-- [Refused uploads used up the ballast's space](bug-refused-uploads-exhaust-the-ballast.md)
-- [`member remove` just after another member's crash left no majority](bug-removal-after-crash.md)
-- [`member remove` counted a member with a hung disk](bug-removal-counts-stalled-member.md)
-- [The removal of a healthy group's leader was sometimes refused](bug-removal-of-leader-refused.md)
-- [`member remove` retried until a slow member briefly reported no stall](bug-removal-retries-past-slow-disk.md)
-- [A removed re-encryption with a future date hides later uploads in a restore (open)](bug-removed-future-reencryption-hides-uploads.md)
-- [A removed node blocked the restore of an old backup for the repair delay](bug-removed-node-blocks-restore-of-old-backup.md)
-- [A renamed disk took its name back](bug-renamed-disk-took-its-name-back.md)
-- [A draining gateway admits requests and then cancels them](bug-reopened-listener-admits-requests.md)
-- [A node repaired blobs into a directory that had just been replaced](bug-repair-into-replaced-directory.md)
-- [Repair delays reads on a capped disk (open)](bug-repair-starves-capped-disks.md)
-- [A completion was ordered at the time of its failed first attempt](bug-repeated-completion-ordered-early.md)
-- [A different second completion was confirmed](bug-repeated-completion-unchecked.md)
-- [Host names that repeat in each rack defeated the racks](bug-repeated-host-names.md)
-- [A policy lost the restriction in a repeated key](bug-repeated-policy-key.md)
-- [A repeated restore copied no upload back](bug-repeated-restore-strands-uploads.md)
-- [Repeated restores dropped versions whose bytes were on the disks](bug-repeated-restores-drop-versions.md)
-- [A repeated upload of 0.1.0 erased an object's attributes in a restore](bug-repeated-upload-of-format-1-erases-attributes.md)
-- [A replaced disk lost its retirement](bug-replaced-disk-lost-its-retirement.md)
-- [After the loss of two disks, a restore left acknowledged uploads out](bug-replaced-disks-hide-uploads.md)
-- [A PUT that a proxy had held revived a deleted object](bug-request-delayed-by-a-proxy.md)
-- [`member resolve` erased the other members before it had checked the chosen one](bug-resolve-erases-before-verifying.md)
-- [`member resolve` named the time of the restart as the index's state](bug-resolve-prints-restart-time.md)
-- [A metadata node's restart waits for a compaction (open)](bug-restart-waits-for-a-compaction.md)
-- [After a power loss, two dead data nodes stopped the cluster](bug-restart-waits-for-two-dead-disks.md)
-- [A restore cannot return bytes that have been collected (open)](bug-restore-cannot-return-collected-bytes.md)
-- [A restore gave a version the bytes of another upload with the same MD5 digest](bug-restore-confuses-equal-md5.md)
-- [A restore drill on a removed member fenced the serving group](bug-restore-drill-fences-serving-group.md)
-- [A restore dropped an empty multipart object that 0.3.0 had re-encrypted](bug-restore-drops-reencrypted-empty-multipart-object.md)
-- [A restore duplicated a re-encrypted upload of 0.1.0](bug-restore-duplicates-reencrypted-upload-of-format-1.md)
-- [After the restore of a first backup, check-erased did not ask for the backups](bug-restore-forgets-its-backup.md)
-- [`finish-restore` was slow for a key with thousands of uploads](bug-restore-is-slow-for-a-hot-key.md)
-- [`finish-restore` failed if the backup was taken while a metadata disk was full](bug-restore-keeps-index-full.md)
-- [`restore --until` listed an object as without bytes that `finish-restore` repaired](bug-restore-lists-repairable-object.md)
-- [A restore loses a copy of an object onto itself](bug-restore-loses-copy-onto-itself.md)
-- [A restore lost the empty objects that followed the backup](bug-restore-loses-empty-objects.md)
-- [A restore reported the discarded attempt of an acknowledged PUT as `failed`](bug-restore-reports-acknowledged-put-as-failed.md)
-- [A restore changes which of two concurrent uploads is current](bug-restore-swaps-concurrent-uploads.md)
-- [The restore of an unfinished adoption revived a deleted bucket](bug-restored-adoption-revives-deleted-bucket.md)
-- [A restore brought back the pause of background work](bug-restored-pause.md)
-- [After a restore, the parts of a deleted object stayed on the disks](bug-restored-upload-outlasts-its-object.md)
-- [A `--deny-destroy` key overwrote objects while versioning was suspended](bug-restricted-key-with-suspended-versioning.md)
-- [Two retired nodes that were switched off disabled the outcome `incomplete`](bug-retired-nodes-disable-incomplete.md)
-- [An active node was called retired](bug-retired-verdict-for-active-node.md)
-- [A restarted metadata group waited for dead nodes whose addresses were reused](bug-reused-addresses-block-restarted-group.md)
-- [A revoked key finished its requests](bug-revoked-key-finishes-requests.md)
-- [The rollback check ignored a witness that had been down](bug-rollback-check-ignores-returned-witness.md)
-- [`restore --until` dropped an object that was later copied onto itself](bug-rollback-drops-self-copy.md)
-- [The status was `SAFE` while a metadata node was down](bug-safe-with-learner-down.md)
-- [A salvaged upload gets another version ID (open)](bug-salvage-changes-version-ids.md)
-- [The limit on buckets kept a restore from ending](bug-salvage-exceeds-bucket-limit.md)
-- [A restore changed the ETag, parts and checksum of a multipart object](bug-salvage-joins-multipart-object.md)
-- [A restore dropped user metadata whose names begin with salvage-](bug-salvage-metadata-dropped.md)
-- [A re-encrypted multipart upload lost its checksum in a restore](bug-salvaged-reencryption-loses-checksum.md)
-- [The scrub of a small store never ended](bug-scrub-never-ended.md)
-- [A test failed with "use of closed network connection" after status 200](bug-sdk-closes-connection.md)
-- [An acknowledged copy was placed behind a write that had been abandoned before it](bug-second-abandoned-write-discards-a-copy.md)
-- [After two re-encryptions and two restores, an overwritten upload became current](bug-second-reencryption-reorders-uploads.md)
-- [A restore to a later time dropped versions that the first restore had copied](bug-second-restore-drops-versions.md)
-- [A second restore duplicated a re-encrypted upload of 0.1.0](bug-second-restore-duplicates-reencrypted-upload-of-format-1.md)
-- [A second restore duplicated re-encrypted uploads](bug-second-restore-duplicates-reencryption.md)
-- [A second restore lost an upload of 0.1.0 that had the content of an older version](bug-second-restore-loses-reverting-upload-of-format-1.md)
-- [A member downloaded the whole index again after installing it](bug-second-snapshot-download.md)
-- [A refused second start made the running member discard its index](bug-second-start-removes-checkpoints.md)
-- [A copy onto itself differed from the manual](bug-self-copy-answers.md)
-- [A copy onto itself evaded a key's restrictions](bug-self-copy-evades-restrictions.md)
-- [A large copy onto itself outlasts the client's read timeout (open)](bug-self-copy-outlasts-read-timeout.md)
-- [A proxy that removed a signed `Expect` header caused 403](bug-signed-expect-header.md)
-- [Two tests of slow clients failed on a machine that had carried much loopback traffic](bug-slow-client-tests-depend-on-kernel-cache.md)
-- [With one slow clock and one member down, a new backup was 20 hours old](bug-slow-clock-and-stopped-member-misreport-ages.md)
-- [A write under a slow clock made `undo` silently skip a key](bug-slow-clock-backdates-history.md)
-- [A learner with a slow disk was never promoted under steady writes](bug-slow-learner.md)
-- [With one slow voter, no leader was elected](bug-slow-voter-prevents-election.md)
-- [Slow data disks made every write fail](bug-slow-witness-discarded.md)
-- [The gate ended a small overload too early](bug-small-overload-ends-too-early.md)
-- [A snapshot from a follower that was ahead of the leader stopped the group](bug-snapshot-ahead-of-leader.md)
-- [The source of a snapshot can stop uploads (open)](bug-snapshot-source-fills-disk.md)
-- [The receiver of a snapshot never left a source with a hung disk](bug-snapshot-stays-with-hung-source.md)
-- [A write during a sole member's slow period expired at the next forward step](bug-sole-clock-steps-expire-new-object.md)
-- [A sparse ballast file held no space](bug-sparse-ballast.md)
-- [`partNumber` and GetObjectAttributes disagreed](bug-sparse-part-numbers.md)
-- [A spool on a tmpfs got the gateway killed](bug-spool-in-memory.md)
-- [A surviving member's copy lacked acknowledged writes](bug-stale-backup-lacks-log-tail.md)
-- [`backup --allow-stale` copied the cluster of a stale `--meta` entry](bug-stale-backup-of-other-cluster.md)
-- [A stale disk revived objects of release 0.1.0 that were deleted before the backup](bug-stale-disk-revives-format-1-objects.md)
-- [One stale `--meta` entry selected another cluster](bug-stale-meta-entry.md)
-- [A stalled spool disk blocks its transfers (open)](bug-stalled-spool.md)
-- [`status` said "start them again" of members that ran with a corrupt index](bug-status-calls-corrupt-members-stopped.md)
-- [During a restore, status called unsearched disks safe to switch off](bug-status-gives-up-unsearched-disks.md)
-- [A stopped mirror's report covered later deletes after a clock correction](bug-stopped-mirror-covers-later-deletes.md)
-- [A stopping gateway dropped a write without an answer](bug-stopping-gateway-drops-write.md)
-- [A third restore duplicated a re-encrypted upload](bug-third-restore-duplicates-reencrypted-upload.md)
-- [A TLS alert made an abandoned request look new](bug-tls-alert-hides-delay.md)
-- [A torn sector could damage acknowledged records](bug-torn-sector.md)
-- [A transfer waited without a timeout for its source's verification](bug-transfer-waits-for-verification.md)
-- [The request log cut the source of a copy](bug-truncated-copy-source-in-log.md)
-- [A member with a truncated or missing table exited at every start](bug-truncated-table-never-replaced.md)
-- [A witness of an unconfirmed term fences the newer disks](bug-unconfirmed-witness-fences-newer-disks.md)
-- [A data node's metrics omitted the requests that its transport refused](bug-uncounted-transport-refusals.md)
-- [A full undo after `--deletes-only` kept an overwrite with the same MD5](bug-undo-after-deletes-only.md)
-- [An `undo` after a restore took back uploads from before its time](bug-undo-after-restore-hides-uploads.md)
-- [`undo` missed a removed version below a backdated write](bug-undo-below-backdated-version.md)
-- [An undo published an object that its owner had just made private](bug-undo-concurrent-acl-change.md)
-- [An undo overrode a client that had just removed the newest version](bug-undo-concurrent-version-removal.md)
-- [`undo` kept an overwrite with the same MD5 digest](bug-undo-ignores-equal-md5.md)
-- [`undo` did not restore a key whose tags had changed often](bug-undo-keeps-damage-after-retagging.md)
-- [`undo` kept later changes of tags and ACLs](bug-undo-keeps-tags.md)
-- [An undo misjudged the period that a restore had lost](bug-undo-misjudges-lost-period.md)
-- [`undo` silently made an object private, and each rerun added a version](bug-undo-public-acl.md)
-- [An undo published an object that was private at its time](bug-undo-publishes-unknown-acl.md)
-- [`undo` silently chose the version before a removed one](bug-undo-removed-version.md)
-- [`undo` took a delete that was repeated after a restore for a new one](bug-undo-repeated-delete.md)
-- [A repeated `undo` added its versions again after a re-encryption](bug-undo-rerun-after-reencryption.md)
-- [The rerun of an interrupted `undo` printed a time that did not reverse it](bug-undo-reversal-time.md)
-- [After a restore, an undo made a deleted version current](bug-undo-reverts-past-lost-delete.md)
-- [A slow clock at a restore let an undo revive a deleted object](bug-undo-slow-clock-at-restore.md)
-- [Unknown access key IDs fetched a bucket's whole record](bug-unknown-keys-fetch-bucket.md)
-- [SAFE counts damage that nobody has noticed](bug-unnoticed-damage-counts.md)
-- [A node that accepted no connection counted as a copy](bug-unreachable-node-counted-as-copy.md)
-- [An unreadable deletion file prevented the start](bug-unreadable-deletion-file.md)
-- [An unreadable page counted as erased](bug-unreadable-page-counted-as-erased.md)
-- [A data node exited if the first `--meta` name did not resolve](bug-unresolvable-first-meta-entry.md)
-- [An archive that could not be restored was reported as current](bug-unrestorable-archive-reported-current.md)
-- [A down node that no salvage had searched was called safe to switch off](bug-unsearched-node-safe-to-switch-off.md)
-- [Retention removed the last intact checkpoint in favour of a damaged one of release 0.3.0](bug-unverified-checkpoint-expires-intact-one.md)
-- [A rollback of metadata disks lost acknowledged writes unnoticed](bug-unwitnessed-rollback.md)
-- [An acknowledged If-Match PUT stayed behind, also with --keys](bug-update-after-a-return-stays.md)
-- [An upgrade stalled a running archive of the older release](bug-upgrade-stalls-archive.md)
-- [An upload that was dropped twice in one restore was salvaged only once](bug-upload-dropped-twice.md)
-- [The expiry of a completed upload left its key in the Raft log](bug-upload-expiry-logs-an-erased-key.md)
-- [`member verify` passed a member whose files it had not read](bug-verification-that-did-not-run.md)
-- [`member verify` never ended if all indexes differed](bug-verify-waits-without-majority.md)
-- [A user's text became a further field of a Version 2 URL](bug-version-2-field-injection.md)
-- [`check-erased` printed a `--versions-gone` time too early](bug-versions-gone-printed-too-early.md)
-- [Writes failed while the leader was cut off from the data nodes](bug-witness-behind-partial-partition.md)
-- [Writes were acknowledged into an unlinked segment](bug-writes-to-unlinked-segment.md)
-- [A sole member's wrong clock at `init` made lifecycle rules early or late](bug-wrong-clock-at-init.md)
+[bugs/](bugs/README.md) has an entry for each bug: how it showed, its cause, its fix and its test.

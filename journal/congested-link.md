@@ -40,5 +40,5 @@ because one burst of loss could otherwise cause refusals.
 - A client without `Expect: 100-continue` sends a receive window of each refused upload. At five times the capacity, the gateway received 60 to 75 MB/s, of which less than half were useful.
   The incoming link is then full.
 - The signal is not dependable. The transfer memory shows that the bound was off in several runs of the chosen option. Lower thresholds kept it on in two of three runs, but carried no more bytes.
-- A link that carries only cached downloads shows neither loss nor [delay](bug-link-queues-without-loss.md) between nodes. Its responses are bounded only by the connections and the spool.
+- A link that carries only cached downloads shows neither loss nor [delay](bugs/link-queues-without-loss.md) between nodes. Its responses are bounded only by the connections and the spool.
 - Slow clients count for up to 2 s each while the link is congested, which delays other transfers until 1.7 s after the loss ends.

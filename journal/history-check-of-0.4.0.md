@@ -16,13 +16,13 @@ Release 0.3.0 fails the check with 20 late writes. Only the last two of the eigh
 One further run reported 24 late writes, because the harness counted the wait in its own connection pool.
 
 **Not covered.** Power loss, packet loss, cuts between a proxy and a gateway, and availability. The test found three outages on slow disks separately:
-[slow witnesses](bug-slow-witness-discarded.md), [a slow voter](bug-slow-voter-prevents-election.md) and [a hung snapshot source](bug-hung-snapshot-source.md).
+[slow witnesses](bugs/slow-witness-discarded.md), [a slow voter](bugs/slow-voter-prevents-election.md) and [a hung snapshot source](bugs/hung-snapshot-source.md).
 
 ## A second checker
 
 The second independent test of the core wrote its own checker. It uses an MTU of 1,500, TLS and both shipped proxies, and adds version listings, repeated multipart
 completions, membership changes, clock jumps, and hung and full disks. In 13 runs of 82d473d and 5dbd528, 1.29 million requests showed no violation, and one key was inconclusive.
-Four runs failed other checks: two through faults of the harness, and two through bugs that have since been fixed, a [refused removal](bug-removal-of-leader-refused.md)
+Four runs failed other checks: two through faults of the harness, and two through bugs that have since been fixed, a [refused removal](bugs/removal-of-leader-refused.md)
 and a member that did not start without Pebble's format marker.
 
 After the last fix of the servers (0e2e153), a run with 210,449 requests and 63 faults showed no violation. The checker found 195 of the 200 errors that it planted in that record.
@@ -33,8 +33,8 @@ The third independent test of the core also wrote its own, with an MTU of 1,500,
 flipped bits, flash faults, and clusters of 1, 3 and 5 members with 1 to 4 replicas. In 12 runs of a596b95, 1,024,402 requests under 720 faults showed no violation.
 Five runs first reported 24, which were errors of the checker: the same records passed after its correction.
 
-Its random load missed two bugs that the same test found by reading: [a recreated bucket](bug-delayed-write-in-recreated-bucket.md) and
-[a discarded copy](bug-second-abandoned-write-discards-a-copy.md).
+Its random load missed two bugs that the same test found by reading: [a recreated bucket](bugs/delayed-write-in-recreated-bucket.md) and
+[a discarded copy](bugs/second-abandoned-write-discards-a-copy.md).
 
 After the last fix of the servers (5771df7), 82,979 requests under 81 faults showed no violation, and the checker found all 70 errors that it planted.
 
@@ -45,6 +45,6 @@ re-encryption, damaged files, and pauses and cuts of nginx. Ten runs of 1ac15ef 
 Three runs first reported violations that were errors of the harness. An upgrade showed two decreasing dates before the format rose, which is a bug of release 0.3.0.
 Four histories exceeded the search budget. Two looked legal on inspection, and [a review](review-of-changed-tests.md#two-inconclusive-histories) found legal orders for the others.
 
-The random load missed [an abandoned DELETE behind nginx](bug-nginx-write-without-body.md) and three outages, which the same test found with directed scenarios.
+The random load missed [an abandoned DELETE behind nginx](bugs/nginx-write-without-body.md) and three outages, which the same test found with directed scenarios.
 
 After the last fix (612e127), 24,608 requests under 48 faults showed no violation, and one of 236 histories exceeded the search budget. Shortly before, 45,908 requests under 75 faults had shown none.

@@ -22,7 +22,7 @@ started from the old one. The gateway was fixed, and the test sends one PUT agai
 | Refuse everything for 250 ms | Safe, but refuses fresh requests |
 | Mark the connections that have unread bytes when the pause is noticed | Rejected on paper: their goroutines wake at the same moment and may read first |
 | Ask the kernel for the time since the last received bytes (`TCP_INFO`) | Exact for a small request. A large one that filled the receive window continues after the resume and looks fresh |
-| That time for bodies of up to 16 KiB, and otherwise the time since the gateway last sent bytes or the connection began | Chosen. It costs one system call, only in the 250 ms after a pause. [Superseded](bug-late-request-dates.md) |
+| That time for bodies of up to 16 KiB, and otherwise the time since the gateway last sent bytes or the connection began | Chosen. It costs one system call, only in the 250 ms after a pause. [Superseded](bugs/late-request-dates.md) |
 
 A mutation now also counts as progress of the process. A busy gateway whose monitor goroutine is late is therefore not taken for
 a paused one.

@@ -20,4 +20,4 @@ right to destroy every version, so versioning did not protect against its bugs o
 | Refuse all writes unless versioning is enabled | The gateway's view of the bucket can be out of date when a long upload commits, and new keys destroy nothing |
 | A condition that the index evaluates at commit | Chosen: `Condition.IfReversible` fails if the command would replace the null version. It needs format 3 |
 
-`--deny-deletes` allowed an overwrite [until release 0.4.0](bug-deny-deletes-key-overwrites.md). The two flags combine.
+`--deny-deletes` allowed an overwrite [until release 0.4.0](bugs/deny-deletes-key-overwrites.md). The two flags combine.

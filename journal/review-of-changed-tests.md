@@ -10,7 +10,7 @@ All four pass, so no change had hidden a bug.
 | Test | What it had lost | Now |
 |---|---|---|
 | `TestRestoreOfStaleBackupAppliesEndOfLog` | Its entry had become a committed one, so it passed with a backup that ends at the commit index | `TestStaleBackupHoldsEntriesBeyondTheCommitIndex` fails with such a backup |
-| `TestMutationAbandonedBehindProxyUndoesNoLaterOne` | It paused one data node instead of three | It pauses three, and resumes the two that the [delete needs](bug-commit-acknowledged-without-witness.md). Without the delete the write gets 200, so the 503 is the conflict |
+| `TestMutationAbandonedBehindProxyUndoesNoLaterOne` | It paused one data node instead of three | It pauses three, and resumes the two that the [delete needs](bugs/commit-acknowledged-without-witness.md). Without the delete the write gets 200, so the 503 is the conflict |
 | `TestMemberThatExitsAtCorruptFileHealsAtNextStart` | Damage in the manifest's first record, and the wait until the member votes | Both are back |
 | `TestDataNodeThatAcceptsNoConnectionCountsAsDown` | The state and the safety while the unreachable processes run | Both are back |
 
@@ -18,10 +18,10 @@ All four pass, so no change had hidden a bug.
 
 | Tests | Why they changed |
 |---|---|
-| `test/faults`, `test/restore` | A restore [resumes repair](bug-restored-pause.md) by itself, so the fault schedule no longer helps it. `node retire --wait` [fails for an unsearched node](bug-unsearched-node-safe-to-switch-off.md) |
+| `test/faults`, `test/restore` | A restore [resumes repair](bugs/restored-pause.md) by itself, so the fault schedule no longer helps it. `node retire --wait` [fails for an unsearched node](bugs/unsearched-node-safe-to-switch-off.md) |
 | `test/simulation`, the index's reference model, the fixtures of the archive, the mirror and the erasure check | They follow new fields and calls of the product |
 | `.ci/run`, the limits, link, congestion, certificate, disk and lineage tests | They check more, or retry less |
-| The three removed tests, and two cases of `TestSpooledUploadThatFailsCommitsNothing` | They required a bug: a [truncated download](bug-full-spool-truncates-downloads.md) or a failed upload, answers from disputed indexes, an unverified queue name. Their replacements require the opposite |
+| The three removed tests, and two cases of `TestSpooledUploadThatFailsCommitsNothing` | They required a bug: a [truncated download](bugs/full-spool-truncates-downloads.md) or a failed upload, answers from disputed indexes, an unverified queue name. Their replacements require the opposite |
 | Backdating | The PUT carries the index of its deadline, as a gateway's does. The seeds and the required share are unchanged, and the old tests pass on format 3 |
 | `TestRefusedUploadDoesNotUndoADelete` and its fork variant | A failed condition no longer reaches a disk. The new refusal, of a key that may not overwrite, does leave its copies there |
 | Slow clients | Only their source address changed, which the gateway's admission does not read |
@@ -29,7 +29,7 @@ All four pass, so no change had hidden a bug.
 
 ## Later changes, read by a second reviewer
 
-- The gate's overload test keeps its seeds, rates and limits, but runs one schedule for each seed instead of many, so it is narrower. The [bug](bug-small-overload-ends-too-early.md) that other schedules hit is open, and has a known-bug test.
+- The gate's overload test keeps its seeds, rates and limits, but runs one schedule for each seed instead of many, so it is narrower. The [bug](bugs/small-overload-ends-too-early.md) that other schedules hit is open, and has a known-bug test.
 - The console test still clicks with the mouse and checks the same text. `TestKnownBugReencryptedUploadReturnsAgainFromALateDisk` repeats only its setup, until its precondition holds. Both are as strict.
 - `test/faults` is as strict: `TamperWithSyncs` moved to the harness with the same strace arguments, delays and random draws.
 
@@ -39,7 +39,7 @@ Five tests had lost a check. The product passes each restored one.
 
 | Test | What it had lost | Now |
 |---|---|---|
-| `TestDeletedSpaceReturnsToTheFileSystem` | The limit of 1.5 times the data had become 1.25 times the padded size, which is 2.5 times a 4 KiB blob | The old limit applies to large blobs, and to a new case of 3,900 bytes. A 4 KiB blob cannot meet it, which is a [recorded cost](bug-torn-sector.md) |
+| `TestDeletedSpaceReturnsToTheFileSystem` | The limit of 1.5 times the data had become 1.25 times the padded size, which is 2.5 times a 4 KiB blob | The old limit applies to large blobs, and to a new case of 3,900 bytes. A 4 KiB blob cannot meet it, which is a [recorded cost](bugs/torn-sector.md) |
 | `TestUnfinishedHeaderTimesOut` | A header that ends within a field's value, and so parses | Both inputs must get a close without a byte |
 | `TestPausedGatewayRefusesOnlyAConflictingWriteInFormat1` | The harmless write in format 2 | It is back |
 | `TestLocateNamesTheNodesThatHoldIntactCopies` | That an empty list of nodes is `[]` in JSON | It checks that with all data nodes down |
@@ -66,11 +66,11 @@ No fault test changed. The unit tests that are new since d4b8ba7 ran 20 times on
 | `TestAlignedRecordThatSharesABlockIsNotIsolated` | Weakened, and restored. Any extent but the fully padded one passed, even one that covers the neighbor. It now forbids an overlap, and fails if `PadExtent` pads the wrong side |
 | `TestErasureKeepsTheNeighborsOfAPackedRecordAtAnAlignedOffset` | As strict. Its precondition is an exact offset instead of a call of a removed function |
 | `TestKnownBugFullDiskWithoutAReserveStoresNoWitness` | It now uses an empty store. Its former case of one blob must succeed, in `TestFirstProgressOfASmallStoreOnAFullDiskUsesTheReserve` |
-| `TestRestoredDestinationIsComparedAgain` | Stricter. Its standby case required an overwrite that [lost data](bug-mirror-restored-destination.md). Each case now requires a hold, and the source's content after the acceptance. It also passes without the second that was added to its sleep |
+| `TestRestoredDestinationIsComparedAgain` | Stricter. Its standby case required an overwrite that [lost data](bugs/mirror-restored-destination.md). Each case now requires a hold, and the source's content after the acceptance. It also passes without the second that was added to its sleep |
 | `TestWipedDirectoryIsReportedWhileRunning` | As strict. It repeats only the removal of the directory |
 | The index's reference model, `field_numbers.txt` | As strict. They follow new fields. The one field that left the list was never released |
-| `TestChangeOfTagsFollowsALargeWriteInProgress` | Removed with its [fix](bug-needless-refusals-across-elections.md). `TestKnownBugDelayedWriteSucceedsAfterAChangeOfTags` shows the refusal |
-| The three tests of `X-Photostore-Forwarded-At` | Removed with that header. `TestNginxSendsEachWriteOnANewConnection` replaces the stall before the request. A stall within the body needed [a further fix](bug-nginx-hides-close.md), which `TestNginxDropsAnUploadAbandonedDuringALinkStall` covers |
+| `TestChangeOfTagsFollowsALargeWriteInProgress` | Removed with its [fix](bugs/needless-refusals-across-elections.md). `TestKnownBugDelayedWriteSucceedsAfterAChangeOfTags` shows the refusal |
+| The three tests of `X-Photostore-Forwarded-At` | Removed with that header. `TestNginxSendsEachWriteOnANewConnection` replaces the stall before the request. A stall within the body needed [a further fix](bugs/nginx-hides-close.md), which `TestNginxDropsAnUploadAbandonedDuringALinkStall` covers |
 
 That last test missed its bug in 17 of 60 runs. Its body of 120,000 bytes fitted the 192 KiB of buffers towards the gateway, so nginx never stalled, and the result depended on when the FIN arrived.
 Sending the FIN with the last bytes still missed it in 12 of 120. With 250,000 bytes, 53 KB stay unread in nginx's socket, so the stall is real.

@@ -1,21 +1,0 @@
-# Repair delays reads on a capped disk (open)
-
-**Found by** [the measurement of repair](repair-speed.md#the-reordering-profile-and-capped-disks).
-
-**How it shows.** During a repair, reads exceed their latency limit on a disk whose operations a hypervisor limits.
-
-**Cause.** In the test's model, the disk is fast until it has served the operations of an interval. Repair uses those up, and reads wait for the next interval.
-
-**Attempts.** Both paced the classes `repair` and `routine` while clients read: 50 operations a second at first, growing by a factor of e in 4 s. The rates are means over 60 s on the model of an uncapped SSD.
-
-| After a stall, the rate falls | Longest read on the capped disk | Repair, operations/s | With a pause of 20 ms each second |
-|---|--:|--:|--:|
-| No pacing | 175 ms | 11,454 | 11,223 |
-| By 30% | Under 1 ms, in 10 s | 8,073 | 57 |
-| In proportion to the stall | 25 ms, in 60 s | 8,073, and 227 in the first 10 s | 7,416 |
-
-Both pass the test, and neither was kept. They give a repair on every SSD 2% of the disk's time in its first 10 s, where the manual promises a tenth, and the second stays at its minimum on any disk that stalls
-for over 15% of the time. The queue cannot tell the two disks apart before the first stall, and a tenth of the capped disk's time uses up an interval's operations in 27 ms.
-So that share and this test's limit exclude each other. Pacing only after a first stall would keep the share on other disks and miss the limit once. It was not built.
-
-**Test.** `TestKnownBugRepairUsesUpTheOperationsOfACappedDisk` in `internal/data/diskqueue`.
