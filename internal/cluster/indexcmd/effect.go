@@ -18,7 +18,7 @@ func (c *Command) GetEffect() Effect {
 	case c.Maintenance != nil:
 		return c.Maintenance.getEffect()
 	case c.CreateUpload != nil, c.StageBlob != nil, c.PutPart != nil, c.AbortUpload != nil, c.MapChange != nil,
-		c.UpdateMirror != nil, c.ForbidBackdating != nil:
+		c.UpdateMirror != nil, c.SetLogNodes != nil, c.ForbidBackdating != nil:
 		return Effect{}
 	}
 	return Effect{IsGlobal: true}

@@ -187,7 +187,7 @@ func decodeTimes(proposal []byte) (clientTime, leaderTime time.Time, isFromClien
 	}
 	for _, command := range batch.Commands {
 		if command.Maintenance == nil && command.MapChange == nil && command.UpdateSettings == nil &&
-			command.UpdateGateways == nil && command.UpgradeFormat == 0 {
+			command.UpdateGateways == nil && command.SetLogNodes == nil && command.UpgradeFormat == 0 {
 			isFromClient = true
 		}
 		if command.Maintenance != nil && command.Maintenance.AdvanceClock != nil {

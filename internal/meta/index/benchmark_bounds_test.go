@@ -141,6 +141,7 @@ func (f *historyFixture) listCommands() map[string]func() indexcmd.Command {
 		"UpdateMirror": func() command {
 			return command{UpdateMirror: &indexcmd.UpdateMirror{Report: model.MirrorReport{Name: f.drawName()}}}
 		},
+		"SetLogNodes":    func() command { return buildSetLogNodes(1, 1, f.state.Load().LogNodes.ChangedAt) },
 		"UpdateGateways": func() command { return command{UpdateGateways: &indexcmd.UpdateGateways{}} },
 		"CreateUpload":   func() command { return f.buildCreateUpload(f.drawName()) },
 		"StageBlob": func() command {

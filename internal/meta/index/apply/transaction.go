@@ -279,6 +279,8 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		return t.updateMirror(command.UpdateMirror)
 	case command.UpdateGateways != nil && t.Format >= model.Format3:
 		t.updateGateways(command.UpdateGateways)
+	case command.SetLogNodes != nil && t.Format >= model.Format5:
+		err = t.setLogNodes(command.SetLogNodes)
 	case command.Maintenance != nil:
 		err = t.applyMaintenance(command.Maintenance)
 	case command.UpgradeFormat != 0:

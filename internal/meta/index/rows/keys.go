@@ -23,6 +23,7 @@ const (
 	TableDataKey      Table = 'Y'
 	TableGateways     Table = 'G'
 	TableMirrors      Table = 'I'
+	TableLogNodes     Table = 'L'
 	TableNode         Table = 'N'
 	TablePartition    Table = 'P'
 	TableDigest       Table = 'D'

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
@@ -99,6 +100,8 @@ type State struct {
 	Gateways []model.GatewayID
 	// Mirrors is the one row of TableMirrors, in name order.
 	Mirrors []model.MirrorReport
+	// LogNodes is the one row of TableLogNodes.
+	LogNodes indexcmd.LogNodes
 }
 
 // GetFloor returns the oldest generation that a new blob may have (invariant I4).
@@ -200,6 +203,9 @@ func LoadState(reader *Reader) *State {
 	}
 	if stored := DecodeRecord[[]model.MirrorReport](reader, reader.Get(TableMirrors.EncodePrefix())); stored != nil {
 		loaded.Mirrors = *stored
+	}
+	if stored := DecodeRecord[indexcmd.LogNodes](reader, reader.Get(TableLogNodes.EncodePrefix())); stored != nil {
+		loaded.LogNodes = *stored
 	}
 	placementMap, err := ring.LoadMap(&ring.Delta{
 		Header:     loaded.MapHeader,

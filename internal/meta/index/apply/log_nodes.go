@@ -1,0 +1,29 @@
+package apply
+
+import (
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/meta/index/rows"
+)
+
+func (t *Transaction) setLogNodes(command *indexcmd.SetLogNodes) error {
+	if command.Replaces != t.LogNodes.ChangedAt || t.LogNodes.ChangedAt == t.batch.index {
+		return model.Errorf(model.CodeConflict, "the log nodes last changed at log index %d, expected %d",
+			t.LogNodes.ChangedAt, command.Replaces)
+	}
+	if !command.Nodes.IsWriteQuorum(func(recoverylog.Node) bool { return true }) || command.Nodes.QuorumSize < 1 {
+		return model.Errorf(model.CodeInvalidArgument, "the %d log nodes contain no write quorum of size %d",
+			len(command.Nodes.Nodes), command.Nodes.QuorumSize)
+	}
+	t.storeLogNodes(indexcmd.LogNodes{
+		Current: command.Nodes, ChangedAt: t.batch.index,
+		Former: t.LogNodes.Current, FormerChangedAt: t.LogNodes.ChangedAt,
+	})
+	return nil
+}
+
+func (t *Transaction) storeLogNodes(logNodes indexcmd.LogNodes) {
+	t.LogNodes = logNodes
+	t.setRecord(rows.TableLogNodes.EncodePrefix(), &logNodes)
+}

@@ -1,0 +1,12 @@
+package index
+
+import (
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+)
+
+// GetLogNodes returns the log nodes as of appliedIndex, without a lock or a read. The caller must not modify them.
+func (x *Index) GetLogNodes() (logNodes *indexcmd.LogNodes, appliedIndex model.LogIndex) {
+	state := x.state.Load()
+	return &state.LogNodes, state.Position.Index
+}
