@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
@@ -105,38 +106,40 @@ func (t *Transaction) backdateObject(command *indexcmd.PutObject) (result indexc
 	if err != nil {
 		return result, err
 	}
-	// A command that fails has no effect, so the present state may decide that.
-	if err := t.checkPut(command, key); err != nil {
+	if err := checkNewObject(key, object); err != nil {
 		return result, err
+	}
+	// A command that fails has no effect, so the present state may decide that.
+	put := mutation{key: key, kind: change.KindPut, condition: command.Condition, backdated: &rows.Version{}}
+	return t.changeVersion(&put, func() error { return t.prepareBackdating(key, command, put.backdated) })
+}
+
+// prepareBackdating links the blobs of command, and fills row.
+func (t *Transaction) prepareBackdating(key keyState, command *indexcmd.PutObject, row *rows.Version) error {
+	object := &command.Object
+	if err := t.applySelfCopy(key, command.Source, object); err != nil {
+		return err
 	}
 	successor := t.findSuccessor(key, command.Upload)
 	if successor == nil || dependsOnKey(command.Condition, command.Source.Version, successor.IsNullVersion) {
-		return result, errNotBackdatable
+		return errNotBackdatable
 	}
 	upload, err := t.findActiveUpload(indexcmd.UploadRef{Target: key.ObjectKey, ID: command.Upload})
 	if err != nil {
-		return result, err
+		return err
 	}
 	if err := t.linkUploadedBlobs(key.ObjectKey, command.Upload, object, command.Placement); err != nil {
-		return result, err
+		return err
 	}
 	object.Version = model.VersionID(command.Upload)
 	object.IsNullVersion, object.ModifiedAt = successor.IsNullVersion, successor.ModifiedAt
 	object.Origin = model.VersionOrigin{IsKnown: successor.Origin.IsKnown, Predecessor: successor.Origin.Predecessor}
 	object.Origin.TimeOffset = successor.Origin.TimeOffset
 	if object.IsNullVersion {
-		t.scheduleBlobDeletion(object.Blobs...)
 		t.recordDiscardedPut(upload)
-	} else {
-		if t.Format >= model.Format4 {
-			object.SharesDate = true // It has the time of its successor.
-			t.markSharedDate(key.ObjectKey, object.Version, object)
-		}
-		t.insertHistoryRow(key.ObjectKey, &rows.Version{Object: *object, WrittenIndex: successor.WrittenIndex})
-		// An expiry that was planned without this version could remove the delete marker above it.
-		t.recordKeyChange(key.ObjectKey)
 	}
-	return describeVersion(object), nil
+	*row = rows.Version{Object: *object, WrittenIndex: successor.WrittenIndex}
+	return nil
 }
 
 // dependsOnKey reports whether a write of the null version, or of another, depends on the key's versions.

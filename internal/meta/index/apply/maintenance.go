@@ -40,7 +40,8 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 		expiry := command.ExpireVersion
 		t.recordDependentChange(expiry.Target)
 		// A conflict means that the rule has to be evaluated again, which the next scan does.
-		_, _ = t.deleteObject(&indexcmd.DeleteObject{Target: expiry.Target, Version: expiry.Version}, expiry.KnownIndex)
+		deletion := &indexcmd.DeleteObject{Target: expiry.Target, Version: expiry.Version}
+		_, _ = t.deleteObject(deletion, expiry.KnownIndex, true)
 	default:
 		return model.Errorf(model.CodeInvalidRequest, "the maintenance command has no operation")
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"photostore/internal/base/codec"
+	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -61,6 +62,8 @@ type Transaction struct {
 // batchScope describes the batch that is being applied, and the effects that its end stores.
 type batchScope struct {
 	index model.LogIndex
+	// position is that of the command that is being applied.
+	position int
 	// knownIndex and deadlineIndex belong to the command that is being applied. See indexcmd.Batch.
 	knownIndex, deadlineIndex model.LogIndex
 	// clientTime is Batch.Time, and time the timestamp of the batch's records.
@@ -68,6 +71,8 @@ type batchScope struct {
 	// replacedIndexes has keyState.WrittenIndex for each key whose current version the batch has changed.
 	replacedIndexes map[indexcmd.ObjectKey]model.LogIndex
 	changes         []rows.ChangeHash
+	// versionChanges has the results of the commands so far.
+	versionChanges []change.Change
 	// work is what the commands so far have spent of MaxWorkPerBatch.
 	work          int
 	releasedBlobs []model.BlobRef
@@ -197,10 +202,10 @@ func encodeRefusal(code model.Code, format string, arguments ...any) []byte {
 
 func (t *Transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch) []byte {
 	t.batch.index, t.batch.clientTime, t.batch.time = index, batch.Time, t.selectTimestamp(batch.Time)
-	t.batch.work = 0
+	t.batch.work, t.batch.versionChanges = 0, t.batch.versionChanges[:0]
 	results := make([]indexcmd.CommandResult, len(batch.Commands))
 	for i := range batch.Commands {
-		t.batch.knownIndex = batch.KnownIndex
+		t.batch.position, t.batch.knownIndex = i, batch.KnownIndex
 		if ownIndex, isDelayed := batch.DelayedKnownIndexes[i]; isDelayed && t.Format >= model.Format2 {
 			t.batch.knownIndex = ownIndex
 		}
@@ -240,7 +245,7 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 	case command.PutObject != nil:
 		return t.putObject(command.PutObject)
 	case command.DeleteObject != nil:
-		return t.deleteObject(command.DeleteObject, t.batch.knownIndex)
+		return t.deleteObject(command.DeleteObject, t.batch.knownIndex, false)
 	case command.UpdateObject != nil:
 		return t.updateObject(command.UpdateObject)
 	case command.RewriteObject != nil:

@@ -3,6 +3,7 @@ package apply
 import (
 	"slices"
 
+	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
@@ -132,18 +133,32 @@ func (t *Transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 	if err := key.bucket.CheckNewACL(object.Attributes.IsPublic); err != nil {
 		return result, err
 	}
-	if err := t.checkWriteCondition(command.Condition, key); err != nil {
-		return result, err
-	}
-	object.Blobs, object.Seals, err = t.collectPartBlobs(command)
+	completion := mutation{key: key, kind: change.KindCompletion, condition: command.Condition, added: &object}
+	result, err = t.changeVersion(&completion, func() error { return t.linkParts(key, command, upload, &object) })
 	if err != nil {
 		return result, err
 	}
-	if err := t.checkRestoredBlobs(object.Blobs); err != nil {
-		return result, err
+	result.IsSealed = len(object.Seals) > 0 && object.IsSealed()
+	object.Blobs, object.Seals = nil, nil
+	upload.Upload.Completed, upload.BlobCount = &object, 0
+	upload.Upload.IsSealed = result.IsSealed && t.Format >= model.Format4
+	t.storeUpload(upload)
+	return result, nil
+}
+
+// linkParts hands the blobs of the parts that command names over to object, and removes upload.
+func (t *Transaction) linkParts(
+	key keyState, command *indexcmd.CompleteUpload, upload *rows.Upload, object *model.Object,
+) (err error) {
+	object.Blobs, object.Seals, err = t.collectPartBlobs(command)
+	if err != nil {
+		return err
 	}
-	if err := t.linkCompletionBlob(command, &object); err != nil {
-		return result, err
+	if err := t.checkRestoredBlobs(object.Blobs); err != nil {
+		return err
+	}
+	if err := t.linkCompletionBlob(command, object); err != nil {
+		return err
 	}
 	for _, part := range object.Parts {
 		t.deleteRow(rows.EncodePartKey(command.Upload.ID, part.Number))
@@ -151,13 +166,7 @@ func (t *Transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 	t.removeUpload(upload)
 	object.Key, object.PartCount, object.IsDeleteMarker = key.Key, len(object.Parts), false
 	t.recordCondition(key, command.Condition, model.LatestVersion)
-	result = t.addVersion(key, &object)
-	result.IsSealed = len(object.Seals) > 0 && object.IsSealed()
-	object.Blobs, object.Seals = nil, nil
-	upload.Upload.Completed, upload.BlobCount = &object, 0
-	upload.Upload.IsSealed = result.IsSealed && t.Format >= model.Format4
-	t.storeUpload(upload)
-	return result, nil
+	return nil
 }
 
 // isSameCompletion reports whether a CompleteUpload for object repeats the one that gave completed.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
@@ -37,12 +38,16 @@ func (t *Transaction) linkVersion(command *indexcmd.LinkVersion) (result indexcm
 		return result, model.Errorf(model.CodeInvalidRequest,
 			"bucket %q does not have versioning enabled", key.bucket.Name)
 	}
-	t.recordDependentChange(key.ObjectKey)
 	origin := model.VersionOrigin{UndoTarget: command.UndoTarget}
 	if command.SourceVersion == 0 {
-		t.recordKeyChange(key.ObjectKey)
-		return t.addVersion(key, &model.Object{Key: key.Key, IsDeleteMarker: true, Origin: origin}), nil
+		marker := &model.Object{Key: key.Key, IsDeleteMarker: true, Origin: origin}
+		return t.changeVersion(&mutation{key: key, kind: change.KindMarker, added: marker}, func() error {
+			t.recordDependentChange(key.ObjectKey)
+			t.recordKeyChange(key.ObjectKey)
+			return nil
+		})
 	}
+	t.recordDependentChange(key.ObjectKey) // Formats 3 and 4 do this even if the source is missing.
 	sourceKey := key
 	if command.SourceBucket != key.Bucket {
 		sourceKey, err = t.openKey(indexcmd.ObjectKey{Bucket: command.SourceBucket, Key: key.Key}, t.batch.knownIndex)
@@ -67,10 +72,12 @@ func (t *Transaction) linkVersion(command *indexcmd.LinkVersion) (result indexcm
 	if (command.KeepsKeyPrivate && isKeyPrivate) || key.bucket.CheckNewACL(object.Attributes.IsPublic) != nil {
 		object.Attributes.IsPublic = false
 	}
-	if len(object.Blobs) > 0 {
-		t.shareBlobs(object.Blobs[0].ID)
-	}
-	return t.addVersion(key, &object), nil
+	return t.changeVersion(&mutation{key: key, kind: change.KindLink, added: &object}, func() error {
+		if len(object.Blobs) > 0 {
+			t.shareBlobs(object.Blobs[0].ID)
+		}
+		return nil
+	})
 }
 
 // recordOrigin completes the Origin of object, which becomes the newest version of key.
@@ -138,13 +145,14 @@ func (t *Transaction) replaceBlobs(command *indexcmd.ReplaceBlobs) (result index
 	if t.Format >= model.Format4 {
 		replaced.RecordSealedTags(command.SealedTags)
 	}
-	if err := t.linkUploadedBlobs(key.ObjectKey, command.Upload, &replaced.Object, command.Placement); err != nil {
-		return result, err
-	}
-	t.releaseVersionBlobs(row.Blobs)
-	t.recordSealedTagRelease(key, row)
-	t.storeEditedVersion(key, &replaced)
-	return describeVersion(&replaced.Object), nil
+	return t.changeVersion(&mutation{key: key, kind: change.KindReencryption, edited: &replaced}, func() error {
+		if err := t.linkUploadedBlobs(key.ObjectKey, command.Upload, &replaced.Object, command.Placement); err != nil {
+			return err
+		}
+		t.releaseVersionBlobs(row.Blobs)
+		t.recordSealedTagRelease(key, row)
+		return nil
+	})
 }
 
 // expireAttributes records no change of the key either.
@@ -157,8 +165,10 @@ func (t *Transaction) expireAttributes(command *indexcmd.ExpireAttributes) {
 		history := *row.History
 		history.Former = slices.DeleteFunc(slices.Clone(history.Former),
 			func(former model.FormerAttributes) bool { return former.ReplacedAt <= command.ReplacedUntil })
-		row.History = &history
-		t.storeEditedVersion(key, row)
+		edited := *row
+		edited.History = &history
+		expiry := mutation{key: key, kind: change.KindAttributeExpiry, edited: &edited, isExpiry: true}
+		_, _ = t.changeVersion(&expiry, func() error { return nil }) // The next scan repeats a refused one.
 	}
 }
 

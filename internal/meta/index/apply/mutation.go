@@ -1,0 +1,111 @@
+package apply
+
+import (
+	"photostore/internal/cluster/change"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+// mutation is what one command is about to do to the versions of a key. At most one of added, backdated, edited and
+// removed is set. A delete that finds nothing has none.
+type mutation struct {
+	key  keyState
+	kind change.Kind
+	// condition is that of a write. A delete checks its own against the version that it selects.
+	condition indexcmd.Condition
+	// added becomes the newest version, and gets its ID and timestamp then. It may be a delete marker.
+	added *model.Object
+	// backdated takes effect just before a version that is committed already. See backdating.go.
+	backdated *rows.Version
+	// edited is a modified copy of an existing version.
+	edited *rows.Version
+	// removed is an existing version.
+	removed *rows.Version
+	// destroyed is set by changeVersion. It is removed, or the null version that added replaces, or nil.
+	destroyed *rows.Version
+
+	isExpiry, setsTags, setsACL bool
+}
+
+// changeVersion is the only caller of the functions that write a version's rows and usage. A rule that must hold for
+// every change therefore belongs in checkMutation, and whatever must follow every change in recordChange.
+//
+// prepare runs once checkMutation has passed. It makes the command's remaining checks, and then its writes to other
+// tables, such as the blobs and the uploads. It may complete the version that m names. If it fails, it has written
+// nothing.
+func (t *Transaction) changeVersion(m *mutation, prepare func() error) (result indexcmd.CommandResult, err error) {
+	m.destroyed = m.removed
+	if m.added != nil && m.key.bucket.Versioning != model.VersioningEnabled {
+		m.destroyed = t.FindVersion(m.key.bucket, m.key.Key, m.key.current, model.NullVersion)
+	}
+	if err := t.checkMutation(m); err != nil {
+		return result, err
+	}
+	if err := prepare(); err != nil {
+		return result, err
+	}
+	var version *model.Object
+	switch {
+	case m.added != nil:
+		version = m.added
+		t.addVersion(m)
+	case m.backdated != nil:
+		version = &m.backdated.Object
+		t.insertBackdatedVersion(m.key, m.backdated)
+	case m.edited != nil:
+		version = &m.edited.Object
+		t.storeEditedVersion(m.key, m.edited)
+	case m.removed != nil:
+		version = &m.removed.Object
+		t.removeVersion(m.key, m.removed)
+	default:
+		return result, nil
+	}
+	t.recordChange(m, version)
+	result = describeVersion(version)
+	if m.removed != nil {
+		result.ModifiedAt = 0
+	} else if m.added != nil && version.Origin.UndoTarget != 0 {
+		result.TimeOffset = version.Origin.TimeOffset
+	}
+	return result, nil
+}
+
+// checkMutation writes nothing.
+func (t *Transaction) checkMutation(m *mutation) error {
+	return t.checkWriteCondition(m.condition, m.key)
+}
+
+// recordChange follows the writes of m. version is the one that m has added, edited or removed.
+func (t *Transaction) recordChange(m *mutation, version *model.Object) {
+	recorded := change.Change{
+		Cursor: change.Cursor{LogIndex: t.batch.index, Position: t.batch.position},
+		Time:   t.batch.time, Kind: m.kind, Bucket: m.key.Bucket, Key: m.key.Key,
+		Version:  change.DescribeVersion(version),
+		IsExpiry: m.isExpiry, SetsTags: m.setsTags, SetsACL: m.setsACL,
+	}
+	if m.key.current != nil {
+		recorded.ReplacedVersion = m.key.current.Version
+	}
+	current, isLoaded := t.CurrentRows[m.key.ObjectKey]
+	if !isLoaded {
+		current = m.key.current
+	}
+	if current != nil {
+		recorded.CurrentVersion = current.Version
+	}
+	if m.destroyed != nil {
+		recorded.Destroyed = change.DescribeVersion(&m.destroyed.Object)
+	}
+	t.batch.versionChanges = append(t.batch.versionChanges, recorded)
+}
+
+func describeVersion(object *model.Object) indexcmd.CommandResult {
+	return indexcmd.CommandResult{
+		Version:        object.Version,
+		IsNullVersion:  object.IsNullVersion,
+		IsDeleteMarker: object.IsDeleteMarker,
+		ModifiedAt:     object.ModifiedAt,
+	}
+}
