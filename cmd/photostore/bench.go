@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"photostore/internal/base/descriptors"
+	"photostore/internal/base/textfile"
 	"photostore/internal/ops/bench"
 )
 
@@ -168,12 +169,12 @@ func (c *benchRunCommand) createGenerator() (*bench.Generator, error) {
 		Timeout:     c.Target.Timeout, Retries: c.Target.Retries, PrefersIdleEndpoints: c.Target.LeastConnections,
 	}
 	if c.Target.CABundle != "" {
-		certificates, err := os.ReadFile(c.Target.CABundle)
+		certificates, err := textfile.ReadFile(c.Target.CABundle)
 		if err != nil {
 			return nil, err
 		}
 		target.RootCAs = x509.NewCertPool()
-		if !target.RootCAs.AppendCertsFromPEM(certificates) {
+		if !target.RootCAs.AppendCertsFromPEM([]byte(certificates)) {
 			return nil, fmt.Errorf("--ca-bundle %s holds no PEM certificate", c.Target.CABundle)
 		}
 	}
@@ -214,12 +215,12 @@ func (c *benchMergeCommand) Run() error {
 	var merged benchReport
 	var results []*bench.Result
 	for _, path := range c.Files {
-		content, err := os.ReadFile(path)
+		content, err := textfile.ReadFile(path)
 		if err != nil {
 			return err
 		}
 		report := benchReport{Result: &bench.Result{}}
-		if err := json.Unmarshal(content, &report); err != nil || report.Result == nil {
+		if err := json.Unmarshal([]byte(content), &report); err != nil || report.Result == nil {
 			return errors.Join(fmt.Errorf("%s is not the output of bench --json", path), err)
 		}
 		results = append(results, report.Result)

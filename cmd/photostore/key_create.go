@@ -12,6 +12,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"photostore/internal/base/textfile"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3"
@@ -131,11 +132,11 @@ func (c *keyImportCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("the access key ID %.200q must be 3 to 128 letters, digits or characters of ._@+$-", c.ID)
 	}
 	// An argument would show the secret in the process list and the shell history.
-	line, err := bufio.NewReader(io.LimitReader(os.Stdin, 2*maxSecretSize)).ReadString('\n')
+	line, err := bufio.NewReader(io.LimitReader(textfile.NewReader(os.Stdin), 2*maxSecretSize)).ReadString('\n')
 	if err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("read the secret from standard input: %w", err)
 	}
-	secret := strings.TrimSpace(line)
+	secret := textfile.TrimValue(line)
 	isText := utf8.ValidString(secret) && !strings.ContainsFunc(secret, unicode.IsControl)
 	if len(secret) < minSecretSize || len(secret) > maxSecretSize || !isText {
 		return fmt.Errorf("the first line of standard input must be the secret access key: %d to %d bytes of text",

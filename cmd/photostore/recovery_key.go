@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
+	"photostore/internal/base/textfile"
 	"photostore/internal/meta/archive"
 )
 
@@ -48,12 +50,16 @@ func readKeyFile[Key any](path string, parse func(string) (*Key, error)) (key *K
 	if path == "" {
 		return nil, "", nil
 	}
-	content, err := os.ReadFile(path)
-	if err != nil {
+	if text, err = textfile.ReadFile(path); err != nil {
 		return nil, "", err
 	}
-	if key, err = parse(string(content)); err != nil {
+	var lines []string
+	for _, value := range textfile.ListValues(text) {
+		lines = append(lines, value.Text)
+	}
+	text = strings.Join(lines, "\n")
+	if key, err = parse(text); err != nil {
 		return nil, "", fmt.Errorf("%s: %w", path, err)
 	}
-	return key, string(content), nil
+	return key, text, nil
 }

@@ -8,10 +8,11 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"photostore/internal/base/textfile"
 )
 
 const (
@@ -25,7 +26,7 @@ type certificateSource struct {
 	certificateFile, keyFile string
 	certificate              atomic.Pointer[tls.Certificate]
 	// certificatePEM and keyPEM are the contents that reloadCertificate last parsed.
-	certificatePEM, keyPEM []byte
+	certificatePEM, keyPEM string
 	// pending is their certificate while installPending refuses it, and otherwise nil.
 	pending *tls.Certificate
 }
@@ -33,18 +34,18 @@ type certificateSource struct {
 // reloadCertificate reports whether it installed a new certificate. After an error, such as a
 // certificate that was replaced before its key, the previous one stays in use.
 func (s *certificateSource) reloadCertificate() (bool, error) {
-	certificatePEM, certificateErr := os.ReadFile(s.certificateFile)
-	keyPEM, keyErr := os.ReadFile(s.keyFile)
+	certificatePEM, certificateErr := textfile.ReadFile(s.certificateFile)
+	keyPEM, keyErr := textfile.ReadFile(s.keyFile)
 	if err := errors.Join(certificateErr, keyErr); err != nil {
 		return false, fmt.Errorf("read the TLS certificate and key: %w", err)
 	}
-	if s.certificate.Load() != nil && bytes.Equal(certificatePEM, s.certificatePEM) && bytes.Equal(keyPEM, s.keyPEM) {
+	if s.certificate.Load() != nil && certificatePEM == s.certificatePEM && keyPEM == s.keyPEM {
 		return s.pending != nil && s.installPending() == nil, nil
 	}
 	s.certificatePEM, s.keyPEM, s.pending = certificatePEM, keyPEM, nil
-	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	certificate, err := tls.X509KeyPair([]byte(certificatePEM), []byte(keyPEM))
 	if err == nil {
-		err = checkChain(certificatePEM)
+		err = checkChain([]byte(certificatePEM))
 	}
 	if err != nil {
 		return false, fmt.Errorf("parse the TLS certificate %s and key %s: %w", s.certificateFile, s.keyFile, err)

@@ -11,11 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"os"
-	"slices"
 	"strings"
 	"time"
 
+	"photostore/internal/base/textfile"
 	"photostore/internal/cluster/rpc/stream"
 )
 
@@ -30,8 +29,6 @@ const (
 type Credentials struct {
 	config  *tls.Config
 	secrets []string
-	// commentCertificates are what release 0.1.0 derives from the comments. None is trusted.
-	commentCertificates []*x509.Certificate
 }
 
 // GetSecrets returns the trusted secrets, under which data disks wrap the data keys.
@@ -42,15 +39,26 @@ func GenerateSecret() string { return rand.Text() + rand.Text() }
 
 // LoadCredentials reads a cluster secret file. See NewCredentials for its format.
 func LoadCredentials(path string) (*Credentials, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the cluster secret: %w", err)
 	}
-	credentials, err := NewCredentials(string(content))
+	credentials, err := NewCredentials(content)
 	if err != nil {
 		return nil, fmt.Errorf("cluster secret file %s: %w", path, err)
 	}
 	return credentials, nil
+}
+
+// validateSecret refuses a title or a comment in another syntax, which anyone could guess. No error shows the secret.
+func validateSecret(secret string) error {
+	if strings.ContainsFunc(secret, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return errors.New("a secret is printable ASCII without spaces, and a comment has its own line and starts with #")
+	}
+	if len(secret) < minSecretLength {
+		return fmt.Errorf("a secret has %d characters, and the minimum is %d", len(secret), minSecretLength)
+	}
+	return nil
 }
 
 // NewCredentials derives credentials from secrets, which has one secret on each line. The first
@@ -59,24 +67,15 @@ func LoadCredentials(path string) (*Credentials, error) {
 func NewCredentials(secrets string) (*Credentials, error) {
 	trusted := x509.NewCertPool()
 	var certificates []tls.Certificate
-	var commentCertificates []*x509.Certificate
 	var trustedSecrets []string
-	for line := range strings.Lines(secrets) {
-		secret := strings.TrimSpace(line)
-		if secret == "" {
-			continue
-		}
-		isComment := strings.HasPrefix(secret, "#")
-		if len(secret) < minSecretLength && !isComment {
-			return nil, fmt.Errorf("a secret has %d characters, and the minimum is %d", len(secret), minSecretLength)
+	for _, value := range textfile.ListValues(secrets) {
+		secret := value.Text
+		if err := validateSecret(secret); err != nil {
+			return nil, fmt.Errorf("line %d: %w", value.LineNumber, err)
 		}
 		certificate, err := deriveCertificate(secret)
 		if err != nil {
 			return nil, fmt.Errorf("derive a certificate: %w", err)
-		}
-		if isComment {
-			commentCertificates = append(commentCertificates, certificate.Leaf)
-			continue
 		}
 		certificates = append(certificates, certificate)
 		trustedSecrets = append(trustedSecrets, secret)
@@ -85,7 +84,7 @@ func NewCredentials(secrets string) (*Credentials, error) {
 	if len(certificates) == 0 {
 		return nil, errors.New("there is no secret: every line is empty or a comment, which starts with #")
 	}
-	return &Credentials{secrets: trustedSecrets, commentCertificates: commentCertificates, config: &tls.Config{
+	return &Credentials{secrets: trustedSecrets, config: &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  stream.ProtocolNames[:],
 		Certificates:                certificates[:1],
@@ -96,16 +95,6 @@ func NewCredentials(secrets string) (*Credentials, error) {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}}, nil
-}
-
-// explainHandshakeError names the likely cause of a failed handshake with a server.
-func (c *Credentials) explainHandshakeError(err error) error {
-	rejection, isRejection := errors.AsType[*tls.CertificateVerificationError](err)
-	if isRejection && slices.ContainsFunc(c.commentCertificates, rejection.UnverifiedCertificates[0].Equal) {
-		return errors.New("TLS handshake: the peer runs release 0.1.0 and uses a # comment as its cluster secret; " +
-			"move the secret to the first line of its file and restart it")
-	}
-	return fmt.Errorf("TLS handshake (do both ends have the same cluster secret?): %w", err)
 }
 
 // deriveCertificate returns the same self-signed certificate in every process that has secret.

@@ -154,6 +154,8 @@ func TestOnlyHoldersOfATrustedSecretConnect(t *testing.T) {
 	}{
 		"comments":                 {"# one\n" + old, comment + old, true},
 		"only a comment in common": {comment + old, comment + next, false},
+		"a mark and a comment":     {"\ufeff" + comment + old, "\ufeff" + comment + next, false},
+		"a mark before the secret": {"\ufeff" + old, old, true},
 		"other secret":             {old, next, false},
 		"client trusts both":       {old, old + "\n" + next, true},
 		"server has rotated":       {next + "\n" + old + "\n", old + "\n" + next, true},
@@ -171,7 +173,9 @@ func TestOnlyHoldersOfATrustedSecretConnect(t *testing.T) {
 			require.Equal(t, c.isAccepted, err == nil, "error: %v", err)
 		})
 	}
-	for _, secret := range []string{"", "\n", "password", comment} {
+	for _, secret := range []string{
+		"", "\n", "password", comment, "; The cluster secret. Keep this file private.\n" + old, old + " # since May",
+	} {
 		_, err := rpc.NewCredentials(secret)
 		require.Error(t, err)
 	}
