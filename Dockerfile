@@ -10,8 +10,10 @@ RUN CGO_ENABLED=0 go build -trimpath -o /output/photostore ./cmd/photostore && \
 
 FROM scratch
 COPY --from=build /output/photostore /photostore
+# A mirror verifies its HTTPS destination with these.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build --chown=65532:65532 /output/data /data
-# A gateway spools the bytes of slow clients here. A volume is writable also with a read-only root.
+# Temporary files and a gateway's spool go to /var/tmp. A volume is writable also with a read-only root.
 COPY --from=build /output/root /
 USER 65532:65532
 VOLUME /data /var/tmp

@@ -61,6 +61,10 @@ func main() {
 	// Restore the default handlers, so that a second signal ends a slow drain.
 	context.AfterFunc(ctx, stop)
 
+	// Temporary files can be as large as the index. /tmp is often in memory, and the container image has none.
+	if os.Getenv("TMPDIR") == "" {
+		os.Setenv("TMPDIR", "/var/tmp")
+	}
 	command := kong.Parse(&commandLine{}, listParserOptions(ctx)...)
 	command.FatalIfErrorf(explainOutdatedNode(command.Run()))
 }

@@ -19,8 +19,6 @@ import (
 const (
 	DefaultMemoryBytes = 2 << 30
 	DefaultSpoolBytes  = 64 << 30
-	// defaultSpoolDirectory is on a disk, whereas /tmp is often in memory.
-	defaultSpoolDirectory = "/var/tmp"
 )
 
 const (
@@ -65,7 +63,7 @@ type Config struct {
 	// MaxRequests bounds the reads, and separately the writes, that use the CPU or wait for the index.
 	// Zero selects the default for the number of cores.
 	MaxRequests int
-	// SpoolDirectory holds the bytes of slow clients. Empty means $TMPDIR or defaultSpoolDirectory,
+	// SpoolDirectory holds the bytes of slow clients. Empty means os.TempDir,
 	// and no spool if that is unusable. SpoolBytes bounds them, and zero turns the spool off.
 	SpoolDirectory string
 	SpoolBytes     int64

@@ -114,7 +114,7 @@ func openSpool(config Config) (file *spool.File, err error) {
 	if config.SpoolBytes == 0 {
 		return nil, nil
 	}
-	directory := cmp.Or(config.SpoolDirectory, os.Getenv("TMPDIR"), defaultSpoolDirectory)
+	directory := cmp.Or(config.SpoolDirectory, os.TempDir())
 	if err = spool.CheckOnDisk(directory); err == nil {
 		file, err = spool.Open(directory, config.SpoolBytes)
 	}
