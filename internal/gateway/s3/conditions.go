@@ -18,6 +18,8 @@ type readConditions struct {
 	ifMatch, ifNoneMatch, ifModifiedSince, ifUnmodifiedSince string
 	// isLatest means that the request names no version, so its dates may be those of another one.
 	isLatest bool
+	// namePrefix precedes the name of each header.
+	namePrefix string
 }
 
 // evaluate follows RFC 9110: an entity tag condition outranks the date condition of the same kind,
@@ -33,10 +35,10 @@ func (c readConditions) evaluate(object *model.Object) (isModified bool, err err
 	}
 	if c.ifMatch != "" {
 		if !matchETagList(c.ifMatch, object) {
-			return false, model.Errorf(model.CodePreconditionFailed, "the object's ETag is not in If-Match")
+			return false, newConditionError(c.namePrefix+"If-Match", "the object's ETag is not in If-Match")
 		}
 	} else if date, isValid := parseDate(c.ifUnmodifiedSince); isValid && isModifiedSince(date) {
-		return false, model.Errorf(model.CodePreconditionFailed,
+		return false, newConditionError(c.namePrefix+"If-Unmodified-Since",
 			"the object was modified after If-Unmodified-Since, or more than once within that second")
 	}
 	if c.ifNoneMatch != "" {
@@ -86,7 +88,7 @@ func parseIfMatch(text string) (string, error) {
 		return "", apierror.Unsupported("a list of entity tags in the If-Match of a write")
 	}
 	if tag == "" || len(tag) > maxETagSize {
-		return "", model.Errorf(model.CodePreconditionFailed, "If-Match %.64q is not the ETag of any object", text)
+		return "", newConditionError("If-Match", "If-Match %.64q is not the ETag of any object", text)
 	}
 	return tag, nil
 }
@@ -118,8 +120,7 @@ func addCondition(condition *indexcmd.Condition, ifMatch string, ifAbsent bool) 
 	case condition.IfMatch == "" || condition.IfMatch == "*":
 		condition.IfMatch = cmp.Or(ifMatch, condition.IfMatch)
 	case ifMatch != "" && ifMatch != "*" && ifMatch != condition.IfMatch:
-		return model.Errorf(model.CodePreconditionFailed,
-			"If-Match requires both %q and %q", ifMatch, condition.IfMatch)
+		return newConditionError("If-Match", "If-Match requires both %q and %q", ifMatch, condition.IfMatch)
 	}
 	return nil
 }

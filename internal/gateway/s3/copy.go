@@ -73,16 +73,21 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 				"%s must be an HTTP date, not %.64q", strings.ToLower(copySourceHeader+name), text)
 		}
 	}
-	isModified, err := readConditions{
+	conditions := readConditions{
 		ifMatch:           getCondition(r.Header, copySourceHeader+"-If-Match"),
 		ifNoneMatch:       getCondition(r.Header, copySourceHeader+"-If-None-Match"),
 		ifModifiedSince:   r.getHeader(copySourceHeader + "-If-Modified-Since"),
 		ifUnmodifiedSince: r.getHeader(copySourceHeader + "-If-Unmodified-Since"),
 		isLatest:          source.isLatest,
-	}.evaluate(source.object)
+		namePrefix:        "x-amz-copy-source-",
+	}
+	isModified, err := conditions.evaluate(source.object)
 	if err == nil && !isModified {
-		err = model.Errorf(model.CodePreconditionFailed,
-			"the source fails x-amz-copy-source-if-none-match or x-amz-copy-source-if-modified-since")
+		name := conditions.namePrefix + "If-None-Match"
+		if conditions.ifNoneMatch == "" {
+			name = conditions.namePrefix + "If-Modified-Since"
+		}
+		err = newConditionError(name, "the source fails %s", strings.ToLower(name))
 	}
 	r.setVersionHeader("x-amz-copy-source-version-id", source.bucket,
 		source.object.Version, source.object.IsNullVersion)

@@ -215,7 +215,7 @@ func (h *Handler) getObjectAttributes(r *request) error {
 		case "Checksum":
 			if object.Checksum.Value != nil {
 				document.Open(name)
-				addChecksum(document, object.Checksum, object.PartCount)
+				addChecksum(document, object.Checksum, 0) // Unlike the header, this value has no part count.
 				addChecksumType(document, object.Checksum)
 				document.Close(name)
 			}

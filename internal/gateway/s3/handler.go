@@ -29,8 +29,6 @@ import (
 	"photostore/internal/gateway/bodypool"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/requestlog"
-	"photostore/internal/gateway/s3/apierror"
-	"photostore/internal/gateway/s3/xmldoc"
 	"photostore/internal/gateway/sigv4"
 )
 
@@ -266,31 +264,6 @@ func (r *request) markAuthenticated() {
 	}
 }
 
-func (h *Handler) writeError(r *request, err error) {
-	code, status := apierror.Classify(err)
-	h.errorCount.WithLabelValues(r.getOperationName(), string(code)).Inc()
-	switch status {
-	case http.StatusInternalServerError:
-		h.logRequestFailure(r, slog.LevelError, err)
-	case http.StatusServiceUnavailable:
-		h.unavailableLog.Do(func() { h.logRequestFailure(r, slog.LevelWarn, err) })
-	default:
-		h.logRequestFailure(r, slog.LevelDebug, err)
-	}
-	document := xmldoc.NewUnqualifiedBuilder("Error")
-	document.AddText("Code", string(code))
-	document.AddText("Message", err.Error())
-	// The escaped path is printable ASCII, so the document is valid XML 1.0 whatever the key is.
-	document.AddText("Resource", r.URL.EscapedPath())
-	document.AddText("RequestId", r.requestID)
-	r.writeBody(status, "application/xml", document.Finish())
-}
-
-func (h *Handler) logRequestFailure(r *request, level slog.Level, err error) {
-	h.logger.Log(r.Context(), level, "S3 request failed", "request_id", r.requestID, "method", r.Method, "bucket",
-		r.bucketName, "key", r.key, "error", err)
-}
-
 func (h *Handler) commitCommand(r *request, command indexcmd.Command) error {
 	_, err := h.index.CommitFor(r.Context(), r.requester, command)
 	return err
@@ -301,12 +274,4 @@ func formatRequestID(id uint64) string {
 	var digits [16]byte
 	hex.Encode(digits[:], binary.BigEndian.AppendUint64(make([]byte, 0, 8), id))
 	return string(digits[:])
-}
-
-func newNoSuchBucketError(name string) error {
-	return model.Errorf(model.CodeNoSuchBucket, "the bucket %.64q does not exist", name)
-}
-
-func newUnknownAccessKeyError(id string) error {
-	return model.Errorf(apierror.InvalidAccessKeyID, "the access key %.64q does not exist or has been revoked", id)
 }

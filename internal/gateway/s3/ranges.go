@@ -48,8 +48,7 @@ func parseRange(text string, size int64) (byteRange, error) {
 		last = size - 1
 	}
 	if first >= size {
-		return byteRange{}, model.Errorf(apierror.InvalidRange,
-			"the range %.64q selects no byte of an object of %d bytes", text, size)
+		return byteRange{}, newRangeError(text, size)
 	}
 	return byteRange{offset: first, length: last - first + 1, isPartial: true}, nil
 }

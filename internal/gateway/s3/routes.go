@@ -182,8 +182,8 @@ func newOperationTable() operationTable {
 
 // findOperation never falls through: a query parameter that the operation does not take is
 // refused, so that PUT ?retention, or a subresource that S3 adds later, overwrites no object.
-// A download may carry unknown parameters, which applications add to bypass caches, and any read
-// may carry flags such as metadata=true, which ask other stores for more detail.
+// A download may carry unknown parameters, which applications add to bypass caches. Any other read
+// may carry those with a value, such as Version=2006-03-01, since a subresource has none.
 func (t operationTable) findOperation(r *request) (*operation, error) {
 	selected := route{level: objectLevel, method: r.Method}
 	if r.bucketName == "" {
@@ -205,12 +205,12 @@ func (t operationTable) findOperation(r *request) (*operation, error) {
 		case name == selected.subresource, isProtocolParameter(name):
 		case classifyParameter(name, parameter.Value) != 0: // checkConstraints decides.
 		case isDownload && !isObjectSubresource(name):
-		case isRead && (parameter.Value == "true" || parameter.Value == "false"):
+		case isRead && parameter.Value != "" && !isObjectSubresource(name) && !isSelectionParameter(name):
 		case found == nil || !slices.Contains(found.parameters, name):
 			return nil, apierror.Unsupported("%.16s with the query parameter %.64q", r.Method, name)
 		}
 	}
-	if found == nil && selected.level == serviceLevel && r.Method == http.MethodPost {
+	if r.isQueryAPICall() {
 		return nil, apierror.Unsupported("the IAM or STS API")
 	}
 	if found == nil {
@@ -227,6 +227,17 @@ func isProtocolParameter(name string) bool {
 		return true
 	}
 	return hasPrefixFold(name, "x-") || isUploadHeader(name)
+}
+
+// isSelectionParameter reports whether a parameter asks this or another store to narrow a listing. A client that
+// got the whole listing instead might delete all of it.
+func isSelectionParameter(name string) bool {
+	switch strings.ToLower(name) {
+	case "prefix", "delimiter", "marker", "key-marker", "start-after", "continuation-token", "end_marker",
+		"suffix", "filter", "search", "query", "tags", "events":
+		return true
+	}
+	return false
 }
 
 func isObjectSubresource(name string) bool {

@@ -139,13 +139,12 @@ func (b *Builder) AddInteger(name string, value int64) {
 // AddBool appends an element that contains true or false.
 func (b *Builder) AddBool(name string, value bool) { b.AddText(name, strconv.FormatBool(value)) }
 
-// AddTime appends an element that contains an ISO 8601 timestamp with milliseconds.
+// AddTime appends an element that contains an ISO 8601 timestamp. As in Amazon S3 its milliseconds are zero,
+// because clients compare it with an HTTP date.
 func (b *Builder) AddTime(name string, unixMilliseconds int64) {
 	b.Open(name)
 	// RFC3339 is the only layout for which package time has a fast path.
 	b.data = time.UnixMilli(unixMilliseconds).UTC().AppendFormat(b.data, time.RFC3339)
-	fraction := unixMilliseconds % 1000
-	b.data = append(b.data[:len(b.data)-1], '.', byte('0'+fraction/100),
-		byte('0'+fraction/10%10), byte('0'+fraction%10), 'Z')
+	b.data = append(b.data[:len(b.data)-1], ".000Z"...)
 	b.Close(name)
 }

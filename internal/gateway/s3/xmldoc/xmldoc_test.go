@@ -38,7 +38,7 @@ func FuzzTextSurvivesRoundTrip(f *testing.F) {
 		var parsed testDocument
 		require.NoError(t, Parse(builder.Finish(), &parsed))
 		require.Equal(t, []string{text}, parsed.Key)
-		require.Equal(t, int64(milliseconds), parsed.Time.UnixMilli())
+		require.Equal(t, int64(milliseconds-milliseconds%1000), parsed.Time.UnixMilli())
 	})
 }
 
