@@ -30,7 +30,8 @@ func (m *Maintenance) getEffect() Effect {
 		return Effect{Key: m.ExpireVersion.Target.Key}
 	case m.ExpireAttributes != nil:
 		return Effect{Key: m.ExpireAttributes.Target.Key}
-	case m.AdvanceClock != nil, m.PurgeBlobs, m.DropSession != 0, m.ExpireUpload != nil, m.CountUsage:
+	case m.AdvanceClock != nil, m.PurgeBlobs, m.DropSession != 0, m.ExpireUpload != nil, m.CountUsage,
+		m.RecoveryLog != nil:
 		return Effect{}
 	}
 	return Effect{IsGlobal: true}

@@ -21,7 +21,8 @@ type Maintenance struct {
 	// CountUsage adds some more of the versions from model.Format1 to their buckets' counts.
 	CountUsage bool `cbor:"6,keyasint,omitempty"`
 	// SetIDSecret creates the cluster's model.IDKey, unless it has one. It changes the ConfigVersion.
-	SetIDSecret *[16]byte `cbor:"7,keyasint,omitempty"`
+	SetIDSecret *[16]byte        `cbor:"7,keyasint,omitempty"`
+	RecoveryLog *RecoveryLogStep `cbor:"540,keyasint,omitempty"`
 	// LatestWallTime accompanies AdvanceClock, and needs model.Format4. The clocks of a majority have not passed it.
 	LatestWallTime int64 `cbor:"110,keyasint,omitempty"`
 	// ExpireAttributes needs model.Format4.

@@ -23,6 +23,8 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 		t.purgeBlobs()
 	case command.DropSession != 0:
 		t.dropSession(command.DropSession)
+	case command.RecoveryLog != nil && t.Format >= model.Format5:
+		return t.applyRecoveryLogStep(command.RecoveryLog)
 	case command.CountUsage:
 		t.countUsage()
 	case command.SetIDSecret != nil:

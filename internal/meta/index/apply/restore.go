@@ -47,6 +47,7 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 		}
 		t.storeMap(t.PlacementMap.RevokeAllConfirmations(t.Format))
 	}
+	t.discardRecoveryLog()
 	// The floor passes every blob of the backup, which IsFromBackup relies on.
 	for range model.GenerationsPerGrace + 1 {
 		t.startGeneration()

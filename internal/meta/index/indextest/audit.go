@@ -4,6 +4,7 @@ package indextest
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
@@ -29,6 +30,7 @@ func Audit(index interface{ ReadView(func(*query.View)) error }) error {
 		a.auditSharedBlobs()
 		a.auditUsage()
 		a.auditUploads()
+		a.auditRecoveryLog()
 		a.auditPendingDeletions()
 		a.auditBlobs()
 		a.auditSessions()
@@ -170,6 +172,18 @@ func (a *auditor) auditUploads() {
 			"an ended upload of key %q is still backdatable", rows.DecodeObjectKey(key).Key)
 	}
 	a.check(len(blobCounts) == 0, "%d ended uploads still have parts or staged blobs", len(blobCounts))
+}
+
+func (a *auditor) auditRecoveryLog() {
+	for _, table := range []rows.Table{rows.TableSegmentBlob, rows.TableCheckpointBlob} {
+		for key, value := range a.ScanPrefix(table.EncodePrefix()) {
+			a.addReferences(a.DecodeBlob(key, value))
+		}
+	}
+	chain := &a.RecoveryChain
+	for _, blob := range slices.Concat(chain.Newest.Blobs, chain.Linked.Manifest.Blobs, chain.Complete.Manifest.Blobs) {
+		a.check(a.references[blob.ID] == blob, "blob %s of the recovery log has been released", blob.ID)
+	}
 }
 
 func (a *auditor) auditPendingDeletions() {

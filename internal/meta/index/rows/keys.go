@@ -39,6 +39,12 @@ const (
 	// TableSharedBlobs counts the further versions that have the same blobs, by the ID of the first blob.
 	TableSharedBlobs Table = 'l'
 
+	TableRecoveryChain Table = 'F'
+	// TableSegmentBlob has the blobs of the recovery log's segments, by the index of their last entry.
+	TableSegmentBlob Table = 'W'
+	// TableCheckpointBlob has those of its checkpoints, by recoverylog.CheckpointID.
+	TableCheckpointBlob Table = 'X'
+
 	// TableCurrent has the newest version of each key, unless that is a delete marker. A lookup
 	// and a listing of objects therefore never step over old versions or markers.
 	TableCurrent Table = 'o'
@@ -173,7 +179,12 @@ func EncodeDeletionKey(generation model.Generation, partition model.PartitionID,
 
 // EncodeStagedKey returns a key of TableStaged.
 func EncodeStagedKey(upload model.UploadID, id model.BlobID) []byte {
-	return append(TableStaged.allocateKey(uint64(upload), blobIDSize), id[:]...)
+	return TableStaged.EncodeOwnedBlobKey(uint64(upload), id)
+}
+
+// EncodeOwnedBlobKey returns a key of a table that lists blobs by the number of their owner.
+func (t Table) EncodeOwnedBlobKey(owner uint64, id model.BlobID) []byte {
+	return append(t.allocateKey(owner, blobIDSize), id[:]...)
 }
 
 // ComputePrefixEnd returns the first key after all keys with the prefix, or nil if there is none.

@@ -8,6 +8,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/ring"
 )
 
@@ -102,6 +103,8 @@ type State struct {
 	Mirrors []model.MirrorReport
 	// LogNodes is the one row of TableLogNodes.
 	LogNodes indexcmd.LogNodes
+	// RecoveryChain is the one row of TableRecoveryChain.
+	RecoveryChain recoverylog.Chain
 }
 
 // GetFloor returns the oldest generation that a new blob may have (invariant I4).
@@ -206,6 +209,9 @@ func LoadState(reader *Reader) *State {
 	}
 	if stored := DecodeRecord[indexcmd.LogNodes](reader, reader.Get(TableLogNodes.EncodePrefix())); stored != nil {
 		loaded.LogNodes = *stored
+	}
+	if stored := DecodeRecord[recoverylog.Chain](reader, reader.Get(TableRecoveryChain.EncodePrefix())); stored != nil {
+		loaded.RecoveryChain = *stored
 	}
 	placementMap, err := ring.LoadMap(&ring.Delta{
 		Header:     loaded.MapHeader,
