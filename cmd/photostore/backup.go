@@ -96,10 +96,8 @@ func (c *backupCommand) writeSingleBackup(
 		if err := keyring.EnsureFirstKey(ctx, client); err != nil {
 			return err
 		}
-		if state.Format >= model.Format4 {
-			if pendingKey, err = keyring.FindPendingKey(ctx, client); err != nil {
-				return err
-			}
+		if pendingKey, err = keyring.FindPendingKey(ctx, client); err != nil {
+			return err
 		}
 	} else if err := client.CheckAddresses(ctx); err != nil {
 		return err
@@ -118,7 +116,7 @@ func (c *backupCommand) writeSingleBackup(
 	if err != nil {
 		return err
 	}
-	if !c.AllowStale && client.GetState().Format >= model.Format2 {
+	if !c.AllowStale {
 		update := &indexcmd.UpdateSettings{LastBackupAt: backup.CreatedAt.UnixMilli()}
 		if _, err := client.Commit(ctx, indexcmd.Command{UpdateSettings: update}); err != nil {
 			fmt.Fprintf(os.Stderr,

@@ -48,9 +48,6 @@ func (c *checkErasedCommand) runCheck(ctx context.Context) (*deletionproof.Repor
 		return nil, err
 	}
 	defer client.Close()
-	if err := checkFormat3(ctx, client); err != nil {
-		return nil, err
-	}
 	bucket, prefix := splitBucketAndPrefix(c.Target)
 	return deletionproof.Run(ctx, client, deletionproof.Options{
 		Before: c.Before.Time, Bucket: bucket, Prefix: prefix, BackupDirectories: c.Backups, HasNoBackups: c.NoBackups,

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -53,14 +52,6 @@ func (c *dataKeyRotateCommand) Run(ctx context.Context) error {
 	return c.listDataKeys(ctx, &indexcmd.AddDataKey{Key: key})
 }
 
-func checkSealingFormat(ctx context.Context, client *metaclient.Client) error {
-	state, err := client.RefreshState(ctx)
-	if err == nil && state.Format < model.Format2 {
-		return errors.New("the cluster has no data keys until every process has been upgraded")
-	}
-	return err
-}
-
 // listDataKeys commits added, unless it is nil, and prints the keys.
 func (c *adminFlags) listDataKeys(ctx context.Context, added *indexcmd.AddDataKey) error {
 	client, err := c.connect()
@@ -68,9 +59,6 @@ func (c *adminFlags) listDataKeys(ctx context.Context, added *indexcmd.AddDataKe
 		return err
 	}
 	defer client.Close()
-	if err := checkSealingFormat(ctx, client); err != nil {
-		return err
-	}
 	if added != nil {
 		if _, err := client.Commit(ctx, indexcmd.Command{AddDataKey: added}); err != nil {
 			return err
@@ -118,9 +106,6 @@ func (c *dataKeySyncCommand) Run(ctx context.Context) error {
 	}
 	client := metaclient.New(metaclient.Config{Addresses: c.Meta, Credentials: credentials, Operator: getOperator()})
 	defer client.Close()
-	if err := checkSealingFormat(ctx, client); err != nil {
-		return err
-	}
 	placementMap, err := client.RefreshMap(ctx)
 	if err != nil {
 		return err

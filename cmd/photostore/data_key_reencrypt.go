@@ -13,7 +13,6 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/keyring"
 	"photostore/internal/cluster/metaclient"
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/ops/reencrypt"
 )
@@ -33,9 +32,6 @@ func (c *dataKeyReencryptCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	if err := checkFormat3(ctx, client); err != nil {
-		return err
-	}
 	pendingKey, err := keyring.FindPendingKey(ctx, client)
 	if err != nil {
 		return err
@@ -75,9 +71,6 @@ func (c *dataKeyReencryptCommand) Run(ctx context.Context) error {
 
 // refuseFormerKeys keeps a PUT in progress from committing under a former key after the walk has passed its name.
 func refuseFormerKeys(ctx context.Context, client *metaclient.Client, startedAt time.Time) error {
-	if client.GetState().Format < model.Format4 {
-		return nil
-	}
 	// This only avoids refusals: an idle gateway learns of a rotation with its next heartbeat.
 	time.Sleep(2*wire.GatewayHeartbeatInterval - time.Since(startedAt))
 	_, err := client.Commit(ctx, indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{RefuseFormerKeys: true}})

@@ -86,18 +86,6 @@ func (f *rightsFlags) storeKey(ctx context.Context, key *model.AccessKey) error 
 		return err
 	}
 	defer client.Close()
-	state, err := client.RefreshState(ctx)
-	if err != nil {
-		return err
-	}
-	if f.DenyDestroy && state.Format < model.Format3 {
-		return errors.New("--deny-destroy needs every process of the cluster to be upgraded, " +
-			"because releases before 0.3.0 ignore it")
-	}
-	if f.isRestricted() && state.Format < model.Format2 {
-		return errors.New("--prefix and --deny-deletes need every process of the cluster to be upgraded, " +
-			"because release 0.1.0 ignores them")
-	}
 	_, err = client.Commit(ctx, indexcmd.Command{CreateAccessKey: key})
 	return err
 }

@@ -6,9 +6,6 @@ import (
 	"os"
 
 	"photostore/internal/cluster/metaclient"
-	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/rpc"
-	"photostore/internal/cluster/wire"
 	"photostore/internal/ops/fsck"
 	"photostore/internal/ops/salvage"
 )
@@ -27,11 +24,6 @@ func (c *objectDropLostCommand) Run(ctx context.Context) error {
 	defer client.Close()
 	// Every data node may be lost. A rollback of the removals only brings back versions that cannot be read.
 	client.AllowCommitsWithoutWitness()
-	if !c.DryRun {
-		if err := checkMirrorsKeepLostObjects(ctx, client); err != nil {
-			return err
-		}
-	}
 	report, err := runDropLost(ctx, client, salvage.DropOptions{
 		IsDryRun: c.DryRun, IgnoresUnreachableNodes: c.Force,
 		OnVersion: func(version fsck.LostVersion) (err error) {
@@ -50,20 +42,6 @@ func (c *objectDropLostCommand) Run(ctx context.Context) error {
 	fmt.Fprintf(os.Stderr, "%s %d versions and %d unfinished uploads whose bytes are on no disk.\n",
 		selectText(c.DryRun, "Would drop", "Dropped"), report.VersionCount, report.UploadCount)
 	return nil
-}
-
-// checkMirrorsKeepLostObjects fails if a mirror would take the removal for a client's delete.
-func checkMirrorsKeepLostObjects(ctx context.Context, client *metaclient.Client) error {
-	state, err := client.RefreshState(ctx)
-	if err != nil || state.Format >= model.Format4 {
-		return err
-	}
-	status, err := metaclient.CallLeader(ctx, client, wire.MethodGetStatus, &rpc.Empty{})
-	if err == nil && len(status.Mirrors) > 0 {
-		return fmt.Errorf("the cluster has format %d, in which the mirror %s would delete its copies of the lost "+
-			"objects; upgrade every process first", state.Format, status.Mirrors[0].Name)
-	}
-	return err
 }
 
 func runDropLost(

@@ -31,9 +31,6 @@ func (c *openCommand) Run(ctx context.Context) error {
 		if !slices.ContainsFunc(result.AccessKeys, func(key model.AccessKey) bool { return key.ID == c.Key }) {
 			return fmt.Errorf("--key is %q, expected an ID from `photostore key list`", c.Key)
 		}
-		if err := waitForFormat(ctx, client, model.Format3); err != nil {
-			return err
-		}
 		update = &indexcmd.UpdateSettings{AdmittedAccessKey: &c.Key}
 		message = "Only the access key " + c.Key + " is admitted. Next, make your changes, and run `photostore open`."
 	}
@@ -56,13 +53,4 @@ func waitForFormat(ctx context.Context, client *metaclient.Client, minFormat mod
 				"down has started, retired or become dead", state.Format,
 			), state.Format >= minFormat, nil
 		})
-}
-
-func checkFormat3(ctx context.Context, client *metaclient.Client) error {
-	state, err := client.RefreshState(ctx)
-	if err == nil && state.Format < model.Format3 {
-		return fmt.Errorf("the cluster has format %d, and this command needs format %d; upgrade every process",
-			max(state.Format, model.Format1), model.Format3)
-	}
-	return err
 }

@@ -28,9 +28,6 @@ func (c *undoCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	if err := checkFormat3(ctx, client); err != nil {
-		return err
-	}
 	bucket, prefix := splitBucketAndPrefix(c.Target)
 	listing, printProgress := bufio.NewWriter(os.Stdout), newProgressPrinter()
 	printKey := func(label, key string) {

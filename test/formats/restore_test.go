@@ -5,13 +5,11 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
-// The backup has format 1, which cannot hold the data key of the uploads that followed the upgrade.
+// The backup has format 1, and so lacks the data key of the uploads that followed the upgrade.
 func TestBackupFromBeforeTheUpgradeLosesNoSealedUpload(t *testing.T) {
 	cluster := startUpgradedCluster(t)
 	content := cluster.OpenBucket(plainBucket, "gateway-1").PutRandomObject("sealed", 1000)
@@ -21,15 +19,7 @@ func TestBackupFromBeforeTheUpgradeLosesNoSealedUpload(t *testing.T) {
 	}
 	cluster.Start(members...)
 	cluster.Run("restore", "--open", filepath.Join(cluster.Dev.Directory, backupDirectory))
-	cluster.Kill(members[2]) // The cluster keeps its format while a member is down.
 	cluster.WaitForStatus(checkPartitionsHaveAllCopies)
-
-	const cause = "the restored index has format 1"
-	require.Contains(t, cluster.TryRun("collection", "on", "--discard-uploads=1").Stderr, cause)
-	require.Contains(t, cluster.TryRun("salvage").Stderr, cause)
-
-	cluster.Start(members[2])
-	waitForUpgrade(t, cluster)
 	cluster.Run("salvage")
 	cluster.OpenBucket("salvaged-"+plainBucket, "gateway-1").RequireObject("sealed", content)
 }

@@ -1,9 +1,8 @@
-// Package upgrade replaces the processes of a running cluster of each earlier release, one at a time.
+// Package upgrade replaces the processes of a running cluster of the previous release, one at a time.
 package upgrade
 
 import (
 	"encoding/json"
-	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -31,19 +30,14 @@ const (
 	multiBlobSize   = 8<<20 + 1000
 )
 
-var hasAllOrders = flag.Bool("all-orders", false, "upgrade each release in every order")
-
-// release is an earlier release. binaryVariable names its binary, which .ci/run builds.
-type release struct {
-	name, binaryVariable string
-	format               model.Format
-	defaultOrders        []string
-}
-
-var releases = []release{
-	{"0.1.0", "PHOTOSTORE_TEST_BINARY_0_1_0", model.Format1, []string{"data nodes last", "random order"}},
-	{"0.2.0", "PHOTOSTORE_TEST_BINARY_0_2_0", model.Format2, []string{"gateways last", "metadata nodes last"}},
-	{"0.3.0", "PHOTOSTORE_TEST_BINARY_0_3_0", model.Format3, []string{"metadata nodes last", "random order"}},
+// getOldBinary returns the binary of the previous release, which .ci/run builds.
+func getOldBinary(t *testing.T) string {
+	const variable = "PHOTOSTORE_TEST_BINARY_0_4_0"
+	path := os.Getenv(variable)
+	if path == "" {
+		t.Skip("set " + variable + " to the binary of release 0.4.0")
+	}
+	return path
 }
 
 // Each role is last once. The random order also mixes the roles.
@@ -55,33 +49,26 @@ var rolesByOrder = map[string][]devcluster.Role{
 }
 
 func TestRollingUpgradeKeepsEveryAnswerRight(t *testing.T) {
-	for _, old := range releases {
-		for order, roles := range rolesByOrder {
-			if !*hasAllOrders && !slices.Contains(old.defaultOrders, order) {
-				continue
+	for order, roles := range rolesByOrder {
+		t.Run(order, func(t *testing.T) {
+			cluster := startOldCluster(t)
+			names := cluster.ListNames(roles...)
+			if roles == nil {
+				names = cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway)
+				rand.New(rand.NewPCG(1, 0)).Shuffle(len(names), func(a, b int) {
+					names[a], names[b] = names[b], names[a]
+				})
 			}
-			t.Run(old.name+" "+order, func(t *testing.T) {
-				oldBinary := os.Getenv(old.binaryVariable)
-				if oldBinary == "" {
-					t.Skip("set " + old.binaryVariable + " to the binary of release " + old.name)
-				}
-				t.Parallel()
-				cluster := startOldCluster(t, oldBinary)
-				names := cluster.ListNames(roles...)
-				if roles == nil {
-					names = cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway)
-					rand.New(rand.NewPCG(1, 0)).Shuffle(len(names), func(a, b int) {
-						names[a], names[b] = names[b], names[a]
-					})
-				}
-				upgradeUnderLoad(t, cluster, old, names)
-			})
-		}
+			upgradeUnderLoad(t, cluster, names)
+		})
 	}
 }
 
-// startOldCluster returns a cluster that oldBinary created and runs. Later starts use the current binary.
-func startOldCluster(t *testing.T, oldBinary string) *harness.Cluster {
+// startOldCluster returns a cluster that the previous release created and runs. Later starts use the current binary.
+// The test becomes parallel.
+func startOldCluster(t *testing.T) *harness.Cluster {
+	oldBinary := getOldBinary(t)
+	t.Parallel()
 	currentBinary := harness.GetBinary(t)
 	harness.ReserveProcessors(t)
 	cluster := harness.CreateCluster(t, harness.Options{
@@ -102,16 +89,9 @@ func startOldCluster(t *testing.T, oldBinary string) *harness.Cluster {
 	return cluster
 }
 
-func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, old release, names []string) {
+func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
 	stored := createStoredVersions(t, cluster)
-	var bucketWithRules *harness.Bucket
-	if old.format == model.Format1 {
-		bucketWithRules = putUnfilteredRules(t, cluster)
-	}
-	// Release 0.1.0 gives wrong answers to concurrent changes of attributes and of buckets.
-	recording := cluster.StartRecording(history.Config{
-		Seed: 1, ConcurrentGroupCount: 2, OmitsAttributesAndBuckets: old.format == model.Format1,
-	})
+	recording := cluster.StartRecording(history.Config{Seed: 1, ConcurrentGroupCount: 2})
 	// The retries only pass over the gateway that is restarting.
 	load := cluster.StartLoad(harness.LoadOptions{Rate: 50, Retries: 3})
 	var diskOfOldFormat string
@@ -122,7 +102,7 @@ func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, old release, names
 		if index == len(names)-1 {
 			time.Sleep(observationTime)
 		}
-		require.Equal(t, old.format, readFormat(t, cluster), "the format while %v run the old release", names[index:])
+		require.Equal(t, model.OldestServedFormat, readFormat(t, cluster), "the format while %v run the old release", names[index:])
 		t.Logf("upgrade %s", name)
 		cluster.Terminate(name)
 		if name == crashedMember {
@@ -147,13 +127,10 @@ func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, old release, names
 
 	// A crash makes every node read what both releases have stored on its disk.
 	cluster.KillAll()
-	requireOldReleaseStopsAtUpgrade(t, cluster, old, diskOfOldFormat)
+	requireOldReleaseStopsAtUpgrade(t, cluster, diskOfOldFormat)
 	cluster.StartAll()
 	cluster.WaitForReadiness(names...)
 	stored.requireVersions()
-	if bucketWithRules != nil {
-		requireUnfilteredExpiryDisabled(t, bucketWithRules)
-	}
 	load.ReadBack()
 	_, report := recording.CheckHistory()
 	t.Log(report)
@@ -163,12 +140,12 @@ func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, old release, names
 
 // requireOldReleaseStopsAtUpgrade starts the old release on a member whose log holds the format upgrade,
 // and whose index has lost it, as a crash loses unsynced writes.
-func requireOldReleaseStopsAtUpgrade(t *testing.T, cluster *harness.Cluster, old release, diskOfOldFormat string) {
+func requireOldReleaseStopsAtUpgrade(t *testing.T, cluster *harness.Cluster, diskOfOldFormat string) {
 	indexDirectory := filepath.Join(cluster.Dev.GetNodeDirectory(crashedMember), "index")
 	require.NoError(t, os.RemoveAll(indexDirectory))
 	require.NoError(t, os.CopyFS(indexDirectory, os.DirFS(filepath.Join(diskOfOldFormat, "index"))))
 	currentBinary := cluster.Dev.Executable
-	cluster.Dev.Executable = os.Getenv(old.binaryVariable)
+	cluster.Dev.Executable = getOldBinary(t)
 	cluster.Start(crashedMember)
 	cluster.WaitForExit(crashedMember)
 	require.Contains(t, cluster.ReadLog(crashedMember), "upgrade this member")
@@ -193,7 +170,7 @@ func readFormat(t *testing.T, cluster *harness.Cluster) (format model.Format) {
 	defer client.Close()
 	harness.WaitUntil(t, func() error {
 		state, err := client.RefreshState(t.Context())
-		format = max(state.Format, model.Format1) // A member of release 0.1.0 names no format.
+		format = state.Format
 		return err
 	})
 	return format

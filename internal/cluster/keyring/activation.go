@@ -8,10 +8,10 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// EnsureFirstKey creates the first data key of a cluster that has none, as is possible before model.Format4. That key
-// cannot await a backup, because the first upload needs it. The state of index must be current.
+// EnsureFirstKey creates the first data key of a cluster that has none, as after the adoption of unsealed disks.
+// That key cannot await a backup, because the first upload needs it. The state of index must be current.
 func EnsureFirstKey(ctx context.Context, index Index) (err error) {
-	if state := index.GetState(); state.Format >= model.Format2 && state.SealingKey == 0 {
+	if index.GetState().SealingKey == 0 {
 		_, err = New(index).createFirstKey(ctx)
 	}
 	return err

@@ -49,14 +49,9 @@ func (k *Keyring) GetKey(ctx context.Context, id model.DataKeyID) (*model.DataKe
 	return nil, model.Errorf(model.CodeUnavailable, "data key %s is not in the index", id)
 }
 
-// GetSealingKey returns the key for new blobs, or nil while the cluster's format has no sealed
-// blobs. It creates the cluster's first key, so no blob of model.Format2 is written without one.
+// GetSealingKey returns the key for new blobs. It creates the cluster's first key if there is none.
 func (k *Keyring) GetSealingKey(ctx context.Context) (*model.DataKey, error) {
-	state := k.index.GetState()
-	if state.Format < model.Format2 {
-		return nil, nil
-	}
-	id := state.SealingKey
+	id := k.index.GetState().SealingKey
 	if id == 0 {
 		var err error
 		id, err = k.createFirstKey(ctx)

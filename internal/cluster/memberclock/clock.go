@@ -15,7 +15,6 @@ import (
 
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/metaclient"
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 )
@@ -65,9 +64,6 @@ func (c *Clock) FollowMembers(ctx context.Context, client *metaclient.Client) {
 	_, _ = client.RefreshState(ctx) // After a failure, the client's own probes bring the state.
 	wait.Repeat(ctx, measurementInterval, func() {
 		state := client.GetState()
-		if state.Format < model.Format4 {
-			return
-		}
 		ctx, cancel := context.WithTimeout(ctx, measurementInterval)
 		defer cancel()
 		var calls sync.WaitGroup

@@ -2,7 +2,6 @@ package metaclient
 
 import (
 	"photostore/internal/cluster/indexcmd"
-	"photostore/internal/cluster/model"
 )
 
 // AuthenticatedRequester is a Requester whose commands fail once its access key is revoked.
@@ -14,7 +13,7 @@ type AuthenticatedRequester struct {
 // attachAccessKey names the access key of an AuthenticatedRequester in each of commands.
 func (c *Core) attachAccessKey(requester Requester, commands []indexcmd.Command) {
 	authenticated, hasAccessKey := requester.(AuthenticatedRequester)
-	if !hasAccessKey || c.GetState().Format < model.Format4 {
+	if !hasAccessKey {
 		return
 	}
 	for index := range commands {

@@ -66,7 +66,7 @@ func startFakeGroup(t *testing.T, group *fakeGroup) *Client {
 		members = append(members, address)
 	}
 	group.updateState(func(s *indexquery.State) {
-		*s = indexquery.State{Cluster: 7, Index: 10, Leader: members[0], Members: members}
+		*s = indexquery.State{Format: model.NewestFormat, Cluster: 7, Index: 10, Leader: members[0], Members: members}
 	})
 	client := New(Config{Addresses: members, Credentials: credentials, IsBackground: group.isClientBackground})
 	t.Cleanup(client.Close)
@@ -203,7 +203,7 @@ func TestAbandonedLookupNamesTheLastRefusal(t *testing.T) {
 	group := &fakeGroup{}
 	client := startFakeGroup(t, group)
 	group.updateState(func(s *indexquery.State) { s.Cluster = 1 })
-	client.ObserveState(indexquery.State{Cluster: 2})
+	client.ObserveState(indexquery.State{Format: model.NewestFormat, Cluster: 2})
 	// The lookup's timeout is far shorter than that of its batch.
 	require.Eventually(t, func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
@@ -212,24 +212,6 @@ func TestAbandonedLookupNamesTheLastRefusal(t *testing.T) {
 		return model.CodeOf(err) == model.CodeUnavailable && strings.Contains(err.Error(), "abandoned") &&
 			strings.Contains(err.Error(), "belongs to cluster")
 	}, 20*time.Second, time.Millisecond)
-}
-
-func TestRegressedGroupOfOldReleaseStaysDistrusted(t *testing.T) {
-	group := &fakeGroup{}
-	client := startFakeGroup(t, group)
-	readState := func(index model.LogIndex, format model.Format) error {
-		state := group.updateState(func(s *indexquery.State) { s.Index, s.Format = index, format })
-		outcomes := make(chan readOutcome, 1)
-		client.startMemberRead(t.Context(), state.Leader, nil, func(outcome readOutcome) { outcomes <- outcome })
-		return (<-outcomes).err
-	}
-	require.NoError(t, readState(10, 0))
-	require.Error(t, readState(9, 0))
-	require.ErrorContains(t, readState(11, 0), "have been behind index 10")
-	client.ObserveState(group.getState())
-	require.EqualValues(t, 10, client.GetState().Index)
-	require.NoError(t, readState(11, model.Format1), "this member has checked the witness")
-	require.NoError(t, readState(12, 0))
 }
 
 func TestReadNeverJoinsBatchThatWasSent(t *testing.T) {
@@ -258,3 +240,8 @@ type fakeRequester struct {
 
 func (r *fakeRequester) CheckConnected() error    { return r.checkConnected() }
 func (r *fakeRequester) GetTiming() RequestTiming { return r.timing }
+
+func TestStateBelowTheOldestServedFormatIsRefused(t *testing.T) {
+	state := indexquery.State{Cluster: 7, Format: model.OldestServedFormat - 1}
+	require.ErrorContains(t, checkSuccession(&indexquery.State{}, &state), "the cluster has format 3")
+}

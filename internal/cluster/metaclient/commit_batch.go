@@ -108,7 +108,7 @@ func (c *Core) completeProposals(
 		case slices.Contains(supersededPositions, index):
 			c.delayedConflicts.Inc()
 			pending.complete(indexcmd.CommandResult{Error: errSuperseded})
-		case pending.recordConflict(reading), pending.startBackdating(c.GetState().Format):
+		case pending.recordConflict(reading), pending.startBackdating():
 			c.conflicts.Inc()
 			retries = append(retries, pending)
 		default:
@@ -127,8 +127,8 @@ func (c *Core) dropAbandonedProposals(proposals []*Proposal, newest *indexquery.
 	now := c.environment.ReadMonotonicClock()
 	for _, pending := range proposals {
 		err := pending.checkClient()
-		if wasPaused := errors.Is(err, ErrPaused); err == nil || wasPaused {
-			err = c.assignKnownIndex(pending, newest, now, wasPaused)
+		if err == nil || errors.Is(err, ErrPaused) {
+			err = c.assignKnownIndex(pending, newest, now)
 		}
 		if err != nil {
 			dropped := model.Errorf(model.CodeUnavailable, "the request was dropped before its commit: %v", err)
@@ -152,15 +152,11 @@ func (c *Core) buildBatch(batch *CommitBatch, proposals []*Proposal, known *inde
 		if pending.isDelayed {
 			built.DelayedKnownIndexes[position] = pending.knownIndex
 		}
-		if pending.isDelayed && pending.deadlineIndex < pending.knownIndex && known.Format >= model.Format4 {
+		if pending.isDelayed && pending.deadlineIndex < pending.knownIndex {
 			if built.DeadlineIndexes == nil {
 				built.DeadlineIndexes = map[int]model.LogIndex{}
 			}
 			built.DeadlineIndexes[position] = pending.deadlineIndex
-		}
-		// An index of model.Format1 has one known index for the whole batch.
-		if known.Format < model.Format2 {
-			built.KnownIndex = min(built.KnownIndex, pending.knownIndex)
 		}
 	}
 	built.Version = indexcmd.SelectBatchVersion(built.Commands)

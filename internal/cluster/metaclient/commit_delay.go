@@ -241,11 +241,9 @@ func orderByDeadline(proposals []*Proposal) (ordered, postponed []*Proposal) {
 }
 
 // assignKnownIndex sets the log index and the cutoff with which pending is sent. newest was known before now.
-func (c *Core) assignKnownIndex(pending *Proposal, newest *indexquery.State, now time.Time, wasPaused bool) error {
+func (c *Core) assignKnownIndex(pending *Proposal, newest *indexquery.State, now time.Time) error {
 	pending.knownIndex, pending.cutoff = newest.Index, now
-	// An index of model.Format1 reports conflicts between distinct keys, so they are final only after a pause.
-	pending.isDelayed = (newest.Format >= model.Format2 || wasPaused) &&
-		pending.hasDeadline() && now.After(pending.getDeadline())
+	pending.isDelayed = pending.hasDeadline() && now.After(pending.getDeadline())
 	if !pending.isDelayed {
 		return nil
 	}

@@ -89,7 +89,7 @@ func TestDelayedCommandCarriesOldIndexAndItsConflictIsFinal(t *testing.T) {
 	require.NoError(t, err)
 	start := time.Now().Add(-MaxUndetectedDelay)
 	requester := &fakeRequester{checkConnected: func() error { return nil }, timing: newTiming(start)}
-	client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index, s.Format = 50, model.Format2 }))
+	client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index = 50 }))
 
 	_, err = client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)
 	require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
@@ -123,20 +123,6 @@ func TestRaisedKnownIndexIsAccompaniedByTheIndexAtTheDeadline(t *testing.T) {
 	require.Empty(t, first.DeadlineIndexes)
 	require.Equal(t, map[int]model.LogIndex{0: 40}, second.DelayedKnownIndexes)
 	require.Equal(t, map[int]model.LogIndex{0: 10}, second.DeadlineIndexes)
-}
-
-func TestConflictIsNeverFinalInFormat1(t *testing.T) {
-	group := &fakeGroup{}
-	group.onCommit = func(_ context.Context, _ string, encoded []byte) (indexcmd.BatchResult, error) {
-		if decodeBatch(t, encoded).KnownIndex < 15 {
-			return newBatchResult(indexcmd.CommandResult{Error: model.Errorf(model.CodeConflict, "changed")}), nil
-		}
-		return newBatchResult(indexcmd.CommandResult{}), nil
-	}
-	start := time.Now().Add(-time.Second)
-	requester := &fakeRequester{checkConnected: func() error { return nil }, timing: newTiming(start)}
-	_, err := startFakeGroup(t, group).CommitFor(t.Context(), requester, newDeleteProposal("a").command)
-	require.NoError(t, err)
 }
 
 func TestBatchOfLargeAttributesStaysSmall(t *testing.T) {
@@ -197,28 +183,27 @@ func TestDelayedCommandSkipsTheEarlierWritesOfItsConnection(t *testing.T) {
 	require.EqualValues(t, 10, findIndex(0), "zero identifies no connection")
 }
 
-func TestPausedGatewayRefusesOnlyAConflictingWriteInFormat1(t *testing.T) {
+func TestPausedGatewayRefusesOnlyAConflictingWrite(t *testing.T) {
 	// The client knows log index 50 at the deadline, and 70 after the pause.
-	commitAfterPause := func(format model.Format, changedIndex model.LogIndex) error {
+	commitAfterPause := func(changedIndex model.LogIndex) error {
 		group := &fakeGroup{}
 		group.onCommit = func(_ context.Context, _ string, encoded []byte) (indexcmd.BatchResult, error) {
 			var result indexcmd.CommandResult
-			if decodeBatch(t, encoded).KnownIndex < changedIndex {
+			if index, isDelayed := decodeBatch(t, encoded).DelayedKnownIndexes[0]; isDelayed && index < changedIndex {
 				result.Error = model.Errorf(model.CodeConflict, "the key changed")
 			}
 			return newBatchResult(result), nil
 		}
 		client := startFakeGroup(t, group)
-		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index, s.Format = 50, format }))
+		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index = 50 }))
 		requester := &fakeRequester{checkConnected: func() error { return ErrPaused }, timing: newTiming(time.Now())}
 		time.Sleep(MaxUndetectedDelay + 2*historyResolution)
 		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index = 70 }))
 		_, err := client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)
 		return err
 	}
-	require.NoError(t, commitAfterPause(model.Format2, 50))
-	require.NoError(t, commitAfterPause(model.Format1, 50))
-	require.ErrorContains(t, commitAfterPause(model.Format1, 60), "would undo a newer one")
+	require.NoError(t, commitAfterPause(50))
+	require.ErrorContains(t, commitAfterPause(60), "would undo a newer one")
 }
 
 func TestPipelinedPartSkipsOnlyItsOwnPredecessor(t *testing.T) {

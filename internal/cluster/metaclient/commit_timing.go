@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"photostore/internal/cluster/arrivals"
-	"photostore/internal/cluster/model"
 )
 
 // maxDelayedClaims is how often a delayed command is sent again with a claim. A claim can fail without a
@@ -57,9 +56,9 @@ func (p *Proposal) recordConflict(reading *clockReading) (isRepeated bool) {
 }
 
 // startBackdating follows a final conflict, and reports whether the command is sent once more.
-func (p *Proposal) startBackdating(format model.Format) (isRepeated bool) {
+func (p *Proposal) startBackdating() (isRepeated bool) {
 	put := p.command.PutObject
-	if put == nil || put.Upload == 0 || p.command.IsBackdated || format < model.Format3 {
+	if put == nil || put.Upload == 0 || p.command.IsBackdated {
 		return false
 	}
 	p.command.IsBackdated, p.conflictReading, p.delayedConflictCount = true, nil, maxDelayedClaims

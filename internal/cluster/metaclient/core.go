@@ -59,12 +59,10 @@ type Core struct {
 	environment Environment
 
 	// state is replaced under stateMutex.
-	state      atomic.Pointer[indexquery.State]
-	stateMutex sync.Mutex
-	// isWitnessDisputed is set while only members of release 0.1.0 answer after a regression.
-	isWitnessDisputed atomic.Bool
-	groupConflict     atomic.Pointer[groupConflict]
-	config            atomic.Pointer[configCache]
+	state         atomic.Pointer[indexquery.State]
+	stateMutex    sync.Mutex
+	groupConflict atomic.Pointer[groupConflict]
+	config        atomic.Pointer[configCache]
 	// maxCachedDocumentBytes is Config.MaxCachedDocumentBytes.
 	maxCachedDocumentBytes int64
 

@@ -80,7 +80,7 @@ func (c *Client) retryOnLeader(
 	var backoff wait.Backoff
 	for retryDelay := time.Duration(0); ; retryDelay = backoff.Advance(minRetryDelay, maxRetryDelay) {
 		leader, leaderCtx := c.router.getLeader()
-		if leader != "" && !c.isWitnessDisputed.Load() {
+		if leader != "" {
 			err = c.callWhileLeader(ctx, leaderCtx, leader, func(ctx context.Context) error {
 				return call(ctx, leader)
 			})

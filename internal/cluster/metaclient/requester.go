@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// ErrPaused is a result of Requester.CheckConnected that drops no command. The pause counts as delay, also in
-// model.Format1, so the command fails only if it may undo a later one.
+// ErrPaused is a result of Requester.CheckConnected that drops no command. The pause counts as delay, so
+// the command fails only if it may undo a later one.
 var ErrPaused = errors.New("the gateway was paused while the request was waiting")
 
 // Requester is the S3 client on whose behalf a command is committed (invariant I6).

@@ -177,9 +177,8 @@ func storeRecord[Record any](records *sync.Map, name string, record *Record) *Re
 	return stored.(*Record)
 }
 
-// usesQuorumReads is false while the group may have members of release 0.1.0.
 func (c *Core) usesQuorumReads(known *indexquery.State) bool {
-	return c.quorumReader != nil && known.Format >= model.Format2 && len(known.Members) > 0
+	return c.quorumReader != nil && len(known.Members) > 0
 }
 
 func (c *Core) lookUp(

@@ -36,7 +36,7 @@ func (c *Client) checkFirstState(state *indexquery.State) error {
 }
 
 // checkNotSuperseded returns an error if a member of the group of state now belongs to a restored group. The other
-// members fence themselves when they learn that, but they may not reach it, or may run an older release.
+// members fence themselves when they learn that, but they may not reach it.
 func (c *Client) checkNotSuperseded(state *indexquery.State) error {
 	for _, report := range c.requestReports(context.Background(), state.Members, memberProbeTimeout) {
 		if report.Supersedes(state.Witness.Group, state.Cluster, state.Lineage) {

@@ -26,7 +26,7 @@ func TestSeedsOfTwoGroupsAreRefused(t *testing.T) {
 				if group == 0 {
 					return nil, model.Errorf(model.CodeUnavailable, "empty")
 				}
-				state := indexquery.State{Cluster: model.ClusterID(group), Witness: model.Witness{Group: group}}
+				state := indexquery.State{Format: model.NewestFormat, Cluster: model.ClusterID(group), Witness: model.Witness{Group: group}}
 				return &wire.ReadResponse{State: state}, nil
 			})
 			wire.MethodRaftProbe.Handle(server, func(context.Context, *wire.MemberReport) (*wire.MemberReport, error) {
@@ -60,7 +60,7 @@ func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool) *Client {
 		}
 		_, address := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
 			wire.MethodRead.Handle(server, func(_ context.Context, read *wire.ReadRequest) (*wire.ReadResponse, error) {
-				state := indexquery.State{Cluster: model.ClusterID(group), Witness: model.Witness{Group: group}}
+				state := indexquery.State{Format: model.NewestFormat, Cluster: model.ClusterID(group), Witness: model.Witness{Group: group}}
 				results := make([]indexquery.QueryResult, len(read.Queries))
 				for index := range results {
 					results[index].Error = model.Errorf(model.CodeNotFound, "no placement map")
@@ -88,7 +88,7 @@ func TestGroupIsRefusedOnceSilentSeedsAnswerForAnother(t *testing.T) {
 	require.Eventually(t, func() bool { return client.CheckLinearizableState(&state, &state) != nil },
 		5*requestTimeout, minRetryDelay)
 	require.ErrorContains(t, client.CheckLinearizableState(&state, &state), "two metadata groups")
-	quorumState := indexquery.State{Cluster: state.Cluster} // A quorum read has no witness.
+	quorumState := indexquery.State{Format: model.NewestFormat, Cluster: state.Cluster} // A quorum read has no witness.
 	require.False(t, client.observeQuorumResponse(&quorumread.Response{State: quorumState}))
 	_, _, err = client.QueryAll(t.Context(), nil)
 	require.Error(t, err)
@@ -119,7 +119,7 @@ func TestGroupIsRefusedIfItsMemberHasANewerLineage(t *testing.T) {
 		// This opens the connection, which can outlast memberProbeTimeout on a busy host.
 		require.NoError(t, client.CheckAddresses(t.Context()))
 		return client.checkFirstState(&indexquery.State{
-			Cluster: 1, Lineage: 5, Witness: model.Witness{Group: 1}, Members: []string{address},
+			Format: model.NewestFormat, Cluster: 1, Lineage: 5, Witness: model.Witness{Group: 1}, Members: []string{address},
 		})
 	}
 	require.NoError(t, checkWithMember(wire.MemberReport{Group: 2, Cluster: 1, Lineage: 4}))
@@ -141,7 +141,7 @@ func TestFirstStateComesFromTheLeaderWithTheNewerMemberList(t *testing.T) {
 			})
 		})
 		return &indexquery.State{
-			Cluster: 1, Witness: model.Witness{Group: 1}, Leader: address, Members: []string{address},
+			Format: model.NewestFormat, Cluster: 1, Witness: model.Witness{Group: 1}, Leader: address, Members: []string{address},
 		}
 	}
 	rolledBack, current := startLeader(1), startLeader(20)

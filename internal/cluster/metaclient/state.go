@@ -23,7 +23,7 @@ func (c *Core) ObserveState(state indexquery.State) {
 	c.stateMutex.Lock()
 	defer c.stateMutex.Unlock()
 	known := c.state.Load()
-	if checkSuccession(known, &state) != nil || c.isWitnessDisputed.Load() {
+	if checkSuccession(known, &state) != nil {
 		return
 	}
 	state.Witness = known.Witness.Merge(state.Witness)
@@ -32,13 +32,18 @@ func (c *Core) ObserveState(state indexquery.State) {
 	c.environment.HandleState(&state)
 }
 
-// checkSuccession returns an error unless state is of the same cluster as known, and not older.
+// checkSuccession returns an error unless state is of the same cluster as known, and not older, and has a
+// format that this release serves.
 // A linearizable read that fails it came from a group that has lost committed entries.
 func checkSuccession(known, state *indexquery.State) error {
 	switch {
 	case known.Cluster != 0 && state.Cluster != known.Cluster:
 		return model.Errorf(model.CodeWrongCluster,
 			"a metadata node belongs to cluster %016x instead of %016x", state.Cluster, known.Cluster)
+	// The state that a node remembers from its disk has no format.
+	case state.Cluster != 0 && state.Format != 0 && state.Format < model.OldestServedFormat:
+		return model.Errorf(model.CodeUnavailable, "the cluster has format %d, and this release needs format %d; "+
+			"a leader of this release raises it when it starts", state.Format, model.OldestServedFormat)
 	case state.Lineage < known.Lineage || (state.Lineage == known.Lineage && state.Index < known.Index):
 		return model.Errorf(model.CodeUnavailable,
 			"a metadata node is at lineage %d, index %d, although lineage %d, index %d was committed",
@@ -48,27 +53,11 @@ func checkSuccession(known, state *indexquery.State) error {
 }
 
 // CheckLinearizableState is checkSuccession for the answer to a read that carried known.Witness.
-//
-// A member compares that witness with its history (invariant I10), but one of release 0.1.0 does not.
-// After a regression such a member's log index soon passes the known one, on another branch. So the
-// client then trusts none of them, and keeps its witness for the first member that can check it.
 func (c *Core) CheckLinearizableState(known, state *indexquery.State) error {
 	if err := c.checkGroupConflict(state); err != nil {
 		return err
 	}
-	err := checkSuccession(known, state)
-	isUnchecked := state.Format == 0 && state.Cluster == known.Cluster && state.Lineage == known.Lineage
-	switch {
-	case !isUnchecked && err == nil:
-		c.isWitnessDisputed.Store(false)
-	case isUnchecked && err != nil:
-		c.isWitnessDisputed.Store(true)
-	case isUnchecked && c.isWitnessDisputed.Load():
-		return model.Errorf(model.CodeUnavailable,
-			"the metadata nodes have been behind index %d, which was committed; upgrade them, "+
-				"and run 'photostore member history'", known.Index)
-	}
-	return err
+	return checkSuccession(known, state)
 }
 
 func (c *Client) probeMembers(ctx context.Context) {

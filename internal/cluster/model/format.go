@@ -20,4 +20,7 @@ const (
 	Format5 Format = 5
 	// NewestFormat is the format of a new cluster.
 	NewestFormat = Format5
+	// OldestServedFormat is that of the oldest release that can run beside this one. Clients refuse a state below it,
+	// and a leader raises such an index first. Only stored data and replayed logs have an earlier format.
+	OldestServedFormat = Format4
 )

@@ -90,21 +90,3 @@ func TestDeadlineCancellationAndQueueTimeTravelOnEveryRoute(t *testing.T) {
 		<-held.canceled
 	}
 }
-
-func TestServerOfAnOlderFormatGetsNoDeadlineAndNoCancellation(t *testing.T) {
-	for _, format := range []model.Format{model.Format1, model.Format2} {
-		credentials := rpctest.NewCredentials(t)
-		server, client := startHoldingServer(t, credentials.LimitToFormat(format)), rpctest.NewClient(t, credentials)
-		queueTime := time.Hour
-		method := heldMethod.WithDeadline(time.Now().Add(time.Hour)).WithQueueTimeResult(&queueTime)
-		call, held, results := server.startCall(t.Context(), client, method)
-		call.Cancel()
-		_, err := echoMethod.Call(t.Context(), client, server.address, new("follows the cancellation"))
-		require.NoError(t, err)
-		require.Zero(t, held.GetDeadline())
-		require.False(t, held.IsCanceled())
-		held.Respond(nil, nil, nil)
-		require.NoError(t, <-results)
-		require.Zero(t, queueTime)
-	}
-}

@@ -122,8 +122,8 @@ func (c *clientConnection) run(credentials *Credentials) {
 
 func (c *clientConnection) moveFrames(connection net.Conn, credentials *Credentials) {
 	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
-	if _, err := c.stream.Handshake(connection, tls.Client, credentials.config); err != nil {
-		c.close(fmt.Errorf("TLS handshake (do both ends have the same cluster secret?): %w", err))
+	if _, err := c.stream.Handshake(connection, tls.Client, credentials.clientConfig); err != nil {
+		c.close(explainHandshakeError(err))
 		return
 	}
 	c.mutex.Lock()

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"photostore/internal/base/textfile"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc/stream"
 )
 
@@ -27,8 +28,8 @@ const (
 
 // Credentials authenticate both ends of a connection as holders of the cluster secret.
 type Credentials struct {
-	config  *tls.Config
-	secrets []string
+	clientConfig, serverConfig *tls.Config
+	secrets                    []string
 }
 
 // GetSecrets returns the trusted secrets, under which data disks wrap the data keys.
@@ -84,9 +85,9 @@ func NewCredentials(secrets string) (*Credentials, error) {
 	if len(certificates) == 0 {
 		return nil, errors.New("there is no secret: every line is empty or a comment, which starts with #")
 	}
-	return &Credentials{secrets: trustedSecrets, config: &tls.Config{
+	clientConfig := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  stream.ProtocolNames[:],
+		NextProtos:                  stream.ListProtocolNames(model.NewestFormat, model.OldestServedFormat),
 		Certificates:                certificates[:1],
 		ServerName:                  certificateName,
 		RootCAs:                     trusted,
@@ -94,7 +95,19 @@ func NewCredentials(secrets string) (*Credentials, error) {
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}}, nil
+	}
+	serverConfig := clientConfig.Clone()
+	serverConfig.NextProtos = stream.ListProtocolNames(model.NewestFormat, model.Format1) // To explain the refusal.
+	return &Credentials{clientConfig: clientConfig, serverConfig: serverConfig, secrets: trustedSecrets}, nil
+}
+
+// explainHandshakeError names the likely cause of a failed handshake with a server.
+func explainHandshakeError(err error) error {
+	// Package tls has no type for an alert from the peer.
+	if strings.HasSuffix(err.Error(), "no application protocol") {
+		return fmt.Errorf("the peer runs a release that cannot run beside this one; see docs/deploy.md: %w", err)
+	}
+	return fmt.Errorf("TLS handshake (do both ends have the same cluster secret?): %w", err)
 }
 
 // deriveCertificate returns the same self-signed certificate in every process that has secret.

@@ -11,8 +11,9 @@ const LaneRouteCheck = laneRouteCheck
 // LimitToFormat makes credentials negotiate as the release of format does.
 func (c *Credentials) LimitToFormat(format model.Format) *Credentials {
 	limited := *c
-	limited.config = c.config.Clone()
-	limited.config.NextProtos = stream.ProtocolNames[model.NewestFormat-format:]
+	limited.clientConfig, limited.serverConfig = c.clientConfig.Clone(), c.serverConfig.Clone()
+	limited.clientConfig.NextProtos = stream.ListProtocolNames(format, model.Format1)
+	limited.serverConfig.NextProtos = limited.clientConfig.NextProtos
 	return &limited
 }
 

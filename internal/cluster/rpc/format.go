@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"net"
 	"strings"
 	"time"
@@ -26,12 +27,6 @@ type OutdatedCall struct {
 // that getFormat returns. It is called before Serve.
 func (s *Server) RequireFormat(getFormat func() model.Format) { s.getRequiredFormat = getFormat }
 
-// FormatExemption reports whether a process of peerFormat may make a call in a newer format.
-type FormatExemption func(peerFormat model.Format, method string, message []byte) bool
-
-// SetFormatExemption limits the refusals of RequireFormat. It is called before Serve.
-func (s *Server) SetFormatExemption(exemption FormatExemption) { s.formatExemption = exemption }
-
 // RestrictOutdatedCalls makes the server refuse an outdated process's call of method with the error of check, which
 // must not block. It is called before Serve.
 func (s *Server) RestrictOutdatedCalls(method string, check func() error) {
@@ -48,15 +43,12 @@ func (s *Server) GetLastOutdatedCall() OutdatedCall {
 
 // checkPeerFormat records a call from an outdated process, and refuses it if RequireFormat or
 // RestrictOutdatedCalls says so.
-func (c *serverConnection) checkPeerFormat(method, message []byte) error {
+func (c *serverConnection) checkPeerFormat(method []byte) error {
 	if c.peerFormat == model.NewestFormat {
 		return nil
 	}
 	c.server.lastOutdatedCall.Store(&OutdatedCall{Time: time.Now(), Peer: c.transport.RemoteAddr()})
 	if required := c.server.getRequiredFormat(); c.peerFormat < required {
-		if isExempt := c.server.formatExemption; isExempt != nil && isExempt(c.peerFormat, string(method), message) {
-			return nil
-		}
 		return model.Errorf(model.CodeUnavailable,
 			"the cluster has format %d and this process implements format %d"+upgradeAdvice,
 			required, c.peerFormat)
@@ -65,4 +57,12 @@ func (c *serverConnection) checkPeerFormat(method, message []byte) error {
 		return check()
 	}
 	return nil
+}
+
+// refuseRetiredRelease tells a process below model.OldestServedFormat why it is not served. It never returns nil.
+func (c *serverConnection) refuseRetiredRelease() error {
+	refusal := model.Errorf(model.CodeUnavailable,
+		"this process implements format %d, and %s serves only formats %d to %d"+upgradeAdvice,
+		c.peerFormat, c.transport.LocalAddr(), model.OldestServedFormat, model.NewestFormat)
+	return errors.Join(refusal, c.stream.RefuseCalls(c.peerFormat, refusal))
 }

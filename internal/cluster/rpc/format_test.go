@@ -12,7 +12,7 @@ import (
 )
 
 func TestOutdatedPeerIsRecordedAndRefusedOnceTheFormatIsRaised(t *testing.T) {
-	for oldFormat := model.Format1; oldFormat < model.NewestFormat; oldFormat++ {
+	for oldFormat := model.OldestServedFormat; oldFormat < model.NewestFormat; oldFormat++ {
 		credentials := rpctest.NewCredentials(t)
 		var format atomic.Int64
 		format.Store(int64(oldFormat))
@@ -36,4 +36,23 @@ func TestOutdatedPeerIsRecordedAndRefusedOnceTheFormatIsRaised(t *testing.T) {
 		require.ErrorContains(t, callEcho(outdated), "upgrade photostore")
 		require.True(t, rpc.IsFormatRefusal(callEcho(outdated)))
 	}
+}
+
+func TestServerOfARetiredReleaseIsNamed(t *testing.T) {
+	credentials := rpctest.NewCredentials(t)
+	_, address := rpctest.StartServer(t, credentials.LimitToFormat(model.Format3), registerEcho)
+	_, err := echoMethod.Call(t.Context(), rpctest.NewClient(t, credentials), address, new(""))
+	require.ErrorContains(t, err, "the peer runs a release that cannot run beside this one")
+}
+
+func TestClientOfARetiredReleaseIsToldToUpgrade(t *testing.T) {
+	credentials := rpctest.NewCredentials(t)
+	server, address := rpctest.StartServer(t, credentials, registerEcho)
+	retired := rpctest.NewClient(t, credentials.LimitToFormat(model.Format3))
+	for range 2 {
+		_, err := echoMethod.Call(t.Context(), retired, address, new("text"))
+		require.ErrorContains(t, err, "this process implements format 3")
+		require.True(t, rpc.IsFormatRefusal(err))
+	}
+	require.Zero(t, server.GetLastOutdatedCall(), "a refused process does not delay an upgrade")
 }

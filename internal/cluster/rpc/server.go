@@ -49,8 +49,6 @@ type Server struct {
 	lastOutdatedCall  atomic.Pointer[OutdatedCall]
 
 	outdatedCallChecks map[string]func() error
-	// formatExemption may be nil.
-	formatExemption FormatExemption
 
 	mutex       sync.Mutex
 	connections map[*serverConnection]struct{}
@@ -66,7 +64,7 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 
 		sendBudget:        stream.SendBudget{LimitBytes: serverSendBudgetBytes},
 		getQueueTime:      func() time.Duration { return 0 },
-		getRequiredFormat: func() model.Format { return model.Format1 },
+		getRequiredFormat: func() model.Format { return model.OldestServedFormat },
 		onRefusal:         func(string, error) {},
 
 		outdatedCallChecks: map[string]func() error{},

@@ -58,7 +58,10 @@ func (c *serverConnection) run() {
 	defer c.calls.cancelAll()
 	timeout := time.AfterFunc(handshakeTimeout, c.cancel)
 	var err error
-	c.peerFormat, err = c.stream.Handshake(c.transport, tls.Server, c.server.credentials.config)
+	c.peerFormat, err = c.stream.Handshake(c.transport, tls.Server, c.server.credentials.serverConfig)
+	if err == nil && c.peerFormat < model.OldestServedFormat {
+		err = c.refuseRetiredRelease()
+	}
 	timeout.Stop()
 	if err == nil {
 		c.server.goroutines.Go(func() {
@@ -90,7 +93,7 @@ func (c *serverConnection) readFrames() error {
 func (c *serverConnection) dispatchRequest(frame stream.IncomingFrame) {
 	activeRequests := c.activeRequests.Add(1)
 	serve := c.server.handlers[string(frame.Method)]
-	refusal := c.checkPeerFormat(frame.Method, frame.Message)
+	refusal := c.checkPeerFormat(frame.Method)
 	switch {
 	case refusal != nil:
 	case serve == nil:

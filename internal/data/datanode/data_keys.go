@@ -61,7 +61,7 @@ func (k *keySynchronizer) run(ctx context.Context) {
 		state := k.index.GetState()
 		version := keyVersion{state.Lineage, state.DataKeyCount, k.isRetired()}
 		isCurrent := version == synchronized && time.Since(verifiedAt) < keyVerifyInterval
-		if isCurrent || state.Format < model.Format2 || k.checkDisk() != nil || k.getDiskFailure() != nil {
+		if isCurrent || state.Cluster == 0 || k.checkDisk() != nil || k.getDiskFailure() != nil {
 			return
 		}
 		_, err := k.synchronizeKeys(ctx)

@@ -57,7 +57,9 @@ func newTestCluster(t testing.TB) *testCluster {
 		})
 	})
 	c.setState(func(state *indexquery.State) {
-		*state = indexquery.State{Cluster: 7, Lineage: 1, Index: 1, Floor: testFloor, Leader: address}
+		*state = indexquery.State{
+			Format: model.NewestFormat, Cluster: 7, Lineage: 1, Index: 1, Floor: testFloor, Leader: address,
+		}
 	})
 	c.config = Config{
 		Name: "data-1", Directory: t.TempDir(), ListenAddress: "127.0.0.1:0", MetaAddresses: []string{address},

@@ -24,8 +24,7 @@ import (
 )
 
 const (
-	// defaultQueueTimeout bounds the wait for the disk of a call without a deadline. It is the timeout of a
-	// gateway of release 0.2.0.
+	// defaultQueueTimeout bounds the wait for the disk of a call without a deadline.
 	defaultQueueTimeout = 4 * time.Second
 	// maxQueuedReads bounds the reads that wait for the disk or for memory (I9).
 	maxQueuedReads = 4096

@@ -201,8 +201,7 @@ func (r *Reconciler) storeCheckpoint(checkpoint Checkpoint) error {
 func (r *Reconciler) writeCheckpoint(checkpoint Checkpoint) error {
 	checkpoint, r.savedAt = r.addNewestWitness(checkpoint), r.Clock()
 	r.mutex.Lock()
-	// The releases of earlier formats read only the identity file.
-	isProgress := r.events.state.Format >= model.Format3 && r.savedAt.Sub(r.identitySavedAt) < identityInterval &&
+	isProgress := r.savedAt.Sub(r.identitySavedAt) < identityInterval &&
 		checkpoint.withoutProgress() == r.savedCheckpoint.withoutProgress()
 	r.mutex.Unlock()
 	save := r.Store.SaveProgress

@@ -71,7 +71,7 @@ func newFixture(t require.TestingT, nodeCount int) *fixture {
 	require.NoError(t, err)
 	f := &fixture{
 		t: t, now: time.Unix(1e9, 0), source: rand.NewChaCha8([32]byte{}), placementMap: placementMap,
-		state:    indexquery.State{Cluster: 7, Lineage: 1, Generation: 20, Floor: 20 - model.GenerationsPerGrace},
+		state:    indexquery.State{Format: model.NewestFormat, Cluster: 7, Lineage: 1, Generation: 20, Floor: 20 - model.GenerationsPerGrace},
 		settings: model.Settings{GCGrace: testGrace, CollectionEnabled: true},
 		blobs:    map[model.BlobID]model.BlobRef{}, deletionLog: map[model.Generation][]model.BlobID{},
 	}
@@ -306,8 +306,6 @@ func (f *fixture) QueryAll(
 			results[index].Settings = new(f.settings)
 		case query.MapSince != nil:
 			results[index].Map = f.placementMap.DeltaSince(*query.MapSince)
-		case query.DataKeys && f.state.Format == model.Format1:
-			results[index].Error = model.Errorf(model.CodeInvalidRequest, "the query has no operation")
 		case query.DataKeys:
 		case query.Partition != nil:
 			results[index].Partition = f.readPartition(query.Partition)

@@ -28,7 +28,7 @@ func (f *attemptFailures) addFailure(id model.BlobID, isLost bool) {
 func (r *Reconciler) planPartialConfirmation(v *view, task *backfillTask, record *ring.Partition) {
 	failures := task.failures
 	task.failures = attemptFailures{}
-	if len(failures.lostIDs) == 0 || failures.hasOthers || v.state.Format < model.Format4 || !v.isDeletionAllowed ||
+	if len(failures.lostIDs) == 0 || failures.hasOthers || !v.isDeletionAllowed ||
 		record.HasPartialConfirmation(&r.assignment.Node) {
 		return
 	}

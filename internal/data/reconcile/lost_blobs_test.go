@@ -50,7 +50,6 @@ func TestPartitionWithALostBlobMoves(t *testing.T) {
 
 func TestPartitionWithALostBlobKeepsItsFormerOwnerWithoutProof(t *testing.T) {
 	for name, prepare := range map[string]func(f *fixture, other model.BlobRef){
-		"format 3":           func(f *fixture, _ model.BlobRef) { f.state.Format = model.Format3 },
 		"collection off":     func(f *fixture, _ model.BlobRef) { f.settings.CollectionEnabled = false },
 		"unreachable holder": func(f *fixture, _ model.BlobRef) { f.getNode(1).isUnreachable = true },
 		"corrupt copies": func(f *fixture, other model.BlobRef) {

@@ -108,10 +108,6 @@ func (r *Reconciler) deleteRetiredBlobs(ctx context.Context) error {
 // confirmRetirement returns the index's data keys from a view in which the node is retired. No acknowledgement
 // from before that view can be committed any more (I1), so I11 still holds.
 func (r *Reconciler) confirmRetirement(ctx context.Context) ([]model.DataKey, error) {
-	// Format 1 has no data keys, and a member of release 0.1.0 refuses the query for them.
-	if v, err := r.readRetiredView(ctx, nil); err != nil || v.state.Format < model.Format2 {
-		return nil, err
-	}
 	v, err := r.readRetiredView(ctx, []indexquery.Query{{DataKeys: true}})
 	if err != nil {
 		return nil, err

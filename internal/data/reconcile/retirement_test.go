@@ -48,16 +48,6 @@ func TestRetiredDiskIsErasedOnlyAfterSalvageHasSearchedIt(t *testing.T) {
 	require.True(t, node.areKeysErased)
 }
 
-func TestRetiredDiskIsErasedBesideAMemberOfTheFirstRelease(t *testing.T) {
-	f := newFixture(t, 3)
-	f.state.Format = model.Format1
-	f.writeOrphan(100)
-	node := f.retireFirstNode()
-	f.runFor(time.Second)
-	require.Zero(t, node.store.GetUsage().Blobs)
-	require.True(t, node.reconciler.isErasureSettled())
-}
-
 func TestOutdatedHeartbeatOfARetirementErasesNothing(t *testing.T) {
 	f := newFixture(t, 3)
 	node := f.retireFirstNode()

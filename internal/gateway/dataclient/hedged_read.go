@@ -136,10 +136,8 @@ func (h *hedgedRead) startCall(
 		DiskID: node.Disk, ID: read.blob.ID, CRC: read.blob.CRC,
 		Offset: uint32(read.span.Offset), Length: uint32(read.span.Length),
 	}}
-	if read.canRedirect {
-		call.request.MaxQueueTime = maxQueueTime
-		call.request.IsRedirected = h.order.isRedirectTarget(node)
-	}
+	call.request.MaxQueueTime = maxQueueTime
+	call.request.IsRedirected = h.order.isRedirectTarget(node)
 	h.newest, h.pendingCount = call, h.pendingCount+1
 	c.reads.beginCall(&call.nodeCall, node, read.span.Length, c.getTime())
 

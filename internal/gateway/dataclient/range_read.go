@@ -26,8 +26,6 @@ type rangeRead struct {
 
 	// A data node refuses the read if its disk cannot finish it by diskDeadline. Both are values of Client.getTime.
 	startedAt, diskDeadline time.Duration
-	// canRedirect means that every data node knows wire.GetBlobRequest.MaxQueueTime.
-	canRedirect bool
 }
 
 func (c *Client) planRead(

@@ -116,7 +116,7 @@ func (c *Client) fetchRange(
 		return nil, err
 	}
 	defer permit.Release()
-	read.startedAt, read.canRedirect = c.getTime(), c.maps.GetState().Format >= model.Format3
+	read.startedAt = c.getTime()
 	read.diskDeadline = read.startedAt + diskWait
 	for round := 1; ; round++ {
 		data, readErr := c.readFromHolders(ctx, placementMap, &read)

@@ -118,8 +118,7 @@ func (w *blobWrite) advancePlan() (step WriteStep, unsent []WriteCall, delay tim
 func (w *blobWrite) sendCall(reporter hedge.Reporter[*StoredBlob], pending WriteCall) {
 	node := pending.GetNode()
 	w.request.ID, w.request.DiskID = pending.GetBlob().ID, node.Disk
-	w.request.IsPreferredReader = node.ID == pending.attempt.preferredReader &&
-		w.client.maps.GetState().Format >= model.Format3
+	w.request.IsPreferredReader = node.ID == pending.attempt.preferredReader
 	method := adaptMethod(wire.MethodPutBlob, w.data.Len()).WithTLSBypass(w.payloadTag).
 		WithDeadline(w.client.origin.Add(w.plan.startedAt + transferTimeout)).
 		WithQueueTimeResult(&pending.call.queueTime)

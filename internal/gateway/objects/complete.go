@@ -32,9 +32,6 @@ func (s *Store) CompleteUpload(
 	if err := completion.sealer.start(ctx, s, bucket.Name, command.Upload.Target.Key); err != nil {
 		return indexcmd.CommandResult{}, err
 	}
-	if completion.sealer.dataKey == nil {
-		return s.index.CommitFor(ctx, requester, indexcmd.Command{CompleteUpload: &command})
-	}
 	// The repetition of a completion that has been committed succeeds although its condition no longer holds.
 	if err := completion.verifyCondition(ctx); err != nil && !isPreconditionFailure(err) {
 		return indexcmd.CommandResult{}, err
@@ -55,6 +52,3 @@ func (s *Store) CompleteUpload(
 	}
 	return result, err
 }
-
-// IsSealing reports whether new objects are encrypted at rest.
-func (s *Store) IsSealing() bool { return s.index.GetState().Format >= model.Format2 }

@@ -17,16 +17,7 @@ import (
 
 // failureRecordCluster reports format, and refuses the blobs that have a sibling. Its queries return an object that
 // its commits do not find, as if a DELETE had come between them.
-type failureRecordCluster struct {
-	*testCluster
-	format model.Format
-}
-
-func (c failureRecordCluster) GetState() indexquery.State {
-	state := c.testCluster.GetState()
-	state.Format = c.format
-	return state
-}
+type failureRecordCluster struct{ *testCluster }
 
 func (c failureRecordCluster) Query(
 	context.Context, indexquery.Query,
@@ -44,17 +35,13 @@ func (c failureRecordCluster) WriteBlob(
 }
 
 func TestFailedPreconditionIsReportedOnlyOnceTheDisksRecordIt(t *testing.T) {
-	for format, expected := range map[model.Format]model.Code{
-		model.Format3: model.CodeNoSuchKey, model.Format4: model.CodeUnavailable,
-	} {
-		store, cluster := newTestStore(t)
-		store.index, store.blobs = failureRecordCluster{cluster, format}, failureRecordCluster{cluster, format}
-		_, err := store.Put(t.Context(), PutRequest{
-			Requester: metaclient.NoRequester, Bucket: cluster.bucket, Key: "photo",
-			Condition: indexcmd.Condition{IfMatch: "*"}, Payload: Payload{Reader: strings.NewReader("photo"), Size: 5},
-		})
-		require.Equal(t, expected, model.CodeOf(err))
-	}
+	store, cluster := newTestStore(t)
+	store.index, store.blobs = failureRecordCluster{cluster}, failureRecordCluster{cluster}
+	_, err := store.Put(t.Context(), PutRequest{
+		Requester: metaclient.NoRequester, Bucket: cluster.bucket, Key: "photo",
+		Condition: indexcmd.Condition{IfMatch: "*"}, Payload: Payload{Reader: strings.NewReader("photo"), Size: 5},
+	})
+	require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
 }
 
 func TestUploadWithAnUnsatisfiedConditionReachesNoDisk(t *testing.T) {

@@ -37,7 +37,6 @@ type sealer struct {
 	requester metaclient.Requester
 
 	getTime func() time.Time
-	// dataKey is nil while the cluster has model.Format1. The blobs are then stored as they are.
 	dataKey *model.DataKey
 	label   dataclient.Label
 	seals   model.Seals
@@ -66,15 +65,13 @@ func (s *sealer) start(ctx context.Context, store *Store, bucket, key string) (e
 	s.common.Transfer, s.getTime = rand.Uint64(), store.GetTime
 	s.common.Lineage = store.index.GetState().Lineage
 	s.dataKey, err = store.keys.GetSealingKey(ctx)
-	// The salvage of an older release would take the record of a failure for a part of the upload.
-	s.common.RecordsFailure = s.requester != nil && !s.common.IsSalvageCopy &&
-		store.index.GetState().Format >= model.Format4
+	s.common.RecordsFailure = s.requester != nil && !s.common.IsSalvageCopy
 	return err
 }
 
 // refreshKey adopts a rotation that happened while the body was read, unless a blob is already sealed.
 func (s *sealer) refreshKey(ctx context.Context, keys Keys) (err error) {
-	if s.dataKey != nil && len(s.seals) == 0 {
+	if len(s.seals) == 0 {
 		s.dataKey, err = keys.GetSealingKey(ctx)
 	}
 	return err
@@ -100,9 +97,6 @@ func (s *sealer) recordParts(version *model.Object) {
 // summary is nil for every blob but the last.
 func (s *sealer) prepareBlob(data *buffer.Buffer, summary *model.Object) outgoingBlob {
 	blob := outgoingBlob{data: data, label: s.label, isLast: summary != nil}
-	if s.dataKey == nil {
-		return blob
-	}
 	descriptor, now := s.common, time.Now()
 	descriptor.WrittenAt = s.getTime().UnixMicro()
 	descriptor.Index, descriptor.Summary = len(s.seals), summary

@@ -262,7 +262,7 @@ func (t *transfer) commitLastBlob(
 	if err := t.sealer.refreshKey(ctx, t.store.keys); err != nil {
 		return indexcmd.CommandResult{}, err
 	}
-	buildFinalCommand := func(placement *indexcmd.PlacementProof, last ...model.BlobRef) (indexcmd.Command, error) {
+	buildFinalCommand := func(last dataclient.StoredBlob) (indexcmd.Command, error) {
 		for len(t.staging) > 0 {
 			if err := t.awaitOldestBlob(); err != nil {
 				return indexcmd.Command{}, err
@@ -273,26 +273,16 @@ func (t *transfer) commitLastBlob(
 				return indexcmd.Command{}, err
 			}
 		}
-		return buildCommand(hashes, slices.Concat(t.staged, last), placement), nil
+		return buildCommand(hashes, append(slices.Clone(t.staged), last.Ref), &last.Placement), nil
 	}
-	// An empty payload has a blob only for its descriptor, without which salvage could not rebuild the object.
-	if data.Len() > 0 || (t.sealer.dataKey != nil && t.store.index.GetState().Format >= model.Format4) {
-		if err := t.verifyCondition(ctx); err != nil {
-			if t.payload.Authorize != nil {
-				err = cmp.Or(t.payload.Authorize(), err)
-			}
-			return indexcmd.CommandResult{}, err
+	if err := t.verifyCondition(ctx); err != nil {
+		if t.payload.Authorize != nil {
+			err = cmp.Or(t.payload.Authorize(), err)
 		}
-		return t.writeAndCommit(ctx, t.sealer.prepareLastBlob(data, hashes),
-			func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
-				return buildFinalCommand(&stored.Placement, stored.Ref)
-			})
-	}
-	command, err := buildFinalCommand(nil)
-	if err != nil {
 		return indexcmd.CommandResult{}, err
 	}
-	return t.store.index.CommitFor(ctx, t.requester, command)
+	// An empty payload has a blob only for its descriptor, without which salvage could not rebuild the object.
+	return t.writeAndCommit(ctx, t.sealer.prepareLastBlob(data, hashes), buildFinalCommand)
 }
 
 // writeAndCommit seals a blob that has been hashed. It writes the blob again under a new ID while

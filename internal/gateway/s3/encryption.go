@@ -25,8 +25,6 @@ func (h *Handler) checkEncryption(algorithm string) error {
 	case !strings.EqualFold(algorithm, encryptionAlgorithm):
 		return model.Errorf(model.CodeInvalidArgument,
 			"the server-side encryption is %.64q, expected %s", algorithm, encryptionAlgorithm)
-	case !h.objects.IsSealing():
-		return apierror.Unsupported("server-side encryption before every process of the cluster has been upgraded")
 	}
 	return nil
 }

@@ -228,7 +228,6 @@ func (h *Handler) resolveRequest(r *request) error {
 // applyResolution also sets the CORS headers, which error responses carry too.
 func (h *Handler) applyResolution(r *request, resolution metaclient.Resolution) error {
 	r.accessKey, r.bucket, r.object = resolution.AccessKey, resolution.Bucket, resolution.Object
-	r.format = resolution.State.Format
 	r.configVersion = configVersion{resolution.State.Lineage, resolution.State.ConfigVersion}
 	if r.bucket != nil {
 		method := cmp.Or(r.getHeader("Access-Control-Request-Method"), r.Method)

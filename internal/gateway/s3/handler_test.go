@@ -11,8 +11,6 @@ import (
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
-
-	"photostore/internal/cluster/model"
 )
 
 // disconnectedClient is a ResponseWriter whose writes fail.
@@ -32,18 +30,4 @@ func TestAbortedDownloadIsLoggedUnlessClientLeft(t *testing.T) {
 	require.Empty(t, log.String())
 	abortDownload(httptest.NewRecorder())
 	require.Contains(t, log.String(), "unclassified")
-}
-
-func TestSettingsThatOldGatewaysIgnoreNeedFormat2(t *testing.T) {
-	const policy = `{"Statement":{"Effect":"Allow","Principal":"*","Action":"s3:ListBucket","Resource":"arn:aws:s3:::photos",
-		"Condition":{"StringLike":{"s3:prefix":"a*"}}}}`
-	const ownership = "<OwnershipControls><Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule></OwnershipControls>"
-	for body, serve := range map[string]step{
-		policy: (*Handler).putPolicy, ownership: (*Handler).putOwnership,
-		"<PublicAccessBlockConfiguration/>": (*Handler).putPublicAccessBlock,
-	} {
-		r := &request{Request: httptest.NewRequest(http.MethodPut, "/", strings.NewReader(body)), format: model.Format1}
-		r.bucketName, r.bucket = "photos", &model.Bucket{}
-		require.ErrorContains(t, serve(NewHandler(Config{}), r), "upgraded")
-	}
 }

@@ -8,7 +8,6 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/objects"
-	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/s3/xmldoc"
 )
 
@@ -64,9 +63,6 @@ func (h *Handler) createUpload(r *request) (err error) {
 	if err != nil {
 		return err
 	}
-	if condition != (indexcmd.Condition{}) && r.format < model.Format4 {
-		return apierror.Unsupported("a condition in CreateMultipartUpload before every process has been upgraded")
-	}
 	upload.IfMatch, upload.IfAbsent = condition.IfMatch, condition.IfAbsent
 	command := &indexcmd.CreateUpload{Bucket: r.bucket.ID, Upload: upload}
 	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{CreateUpload: command})
@@ -77,7 +73,7 @@ func (h *Handler) createUpload(r *request) (err error) {
 		r.setHeader("x-amz-checksum-algorithm", describeChecksum(upload.Checksum.Algorithm).name)
 		r.setHeader("x-amz-checksum-type", formatChecksumType(upload.Checksum))
 	}
-	r.setEncryptionHeader(h.objects.IsSealing())
+	r.setEncryptionHeader(true)
 	document := xmldoc.NewBuilder("InitiateMultipartUploadResult", 0)
 	document.AddText("Bucket", r.bucketName)
 	document.AddRepresentableText("Key", r.key)

@@ -30,9 +30,6 @@ func (h *Handler) fillPartChecksums(r *request, parts []model.Part, algorithm mo
 			Upload: r.getUploadRef(), AfterNumber: part.Number - 1, Limit: 1, IncludeBlobs: true,
 		}
 		group.Go(func() error {
-			if err := r.requireFormat2("a checksum that the parts lack"); err != nil {
-				return err
-			}
 			result, _, err := h.index.Query(ctx, indexquery.Query{ListParts: query})
 			if err != nil {
 				return err

@@ -27,23 +27,11 @@ func (h *Handler) putPublicAccessBlock(r *request) error {
 	if err := h.readXML(r, maxSettingsSize, &block); err != nil {
 		return err
 	}
-	if err := r.requireFormat2("a public access block"); err != nil {
-		return err
-	}
 	document, err := xml.Marshal(block)
 	if err != nil {
 		return err
 	}
 	return h.storeDocument(r, model.DocumentPublicAccessBlock, document, http.StatusOK)
-}
-
-// requireFormat2 refuses a setting that a gateway of release 0.1.0 would not enforce.
-func (r *request) requireFormat2(setting string) error {
-	if r.format < model.Format2 {
-		return model.Errorf(model.CodeInvalidRequest,
-			"%s can be set once every process of the cluster is upgraded", setting)
-	}
-	return nil
 }
 
 // addOwnership adds the object ownership to a bucket's documents, if it agrees with the ACL in them.
@@ -54,10 +42,6 @@ func (r *request) addOwnership(documents map[model.DocumentKind][]byte, ownershi
 		return model.Errorf(model.CodeInvalidArgument,
 			"the object ownership must be BucketOwnerEnforced, BucketOwnerPreferred or ObjectWriter, not %.64q",
 			ownership)
-	default:
-		if err := r.requireFormat2(ownership); err != nil {
-			return err
-		}
 	}
 	documents[model.DocumentOwnership] = []byte(ownership)
 	bucket := model.Bucket{Documents: documents}
@@ -100,14 +84,8 @@ func (h *Handler) putPolicy(r *request) error {
 	if err != nil {
 		return err
 	}
-	parsed, err := policy.Parse(data, r.bucketName)
-	if err != nil {
+	if _, err := policy.Parse(data, r.bucketName); err != nil {
 		return err
-	}
-	if parsed.HasCondition() {
-		if err := r.requireFormat2("a policy with a Condition"); err != nil {
-			return err
-		}
 	}
 	return h.storeDocument(r, model.DocumentPolicy, data, http.StatusNoContent)
 }

@@ -42,7 +42,6 @@ type request struct {
 	// unlistedHost is the host name, unless it is in or below the gateway's domains.
 	unlistedHost  string
 	configVersion configVersion
-	format        model.Format
 
 	// signature and accessKey are nil for an anonymous request.
 	signature *sigv4.Signature

@@ -19,7 +19,6 @@ func (f *follower) runKeyActivation(ctx context.Context) {
 	)
 	wait.Repeat(ctx, keyCheckInterval, func() {
 		switch {
-		case f.Client.GetState().Format < model.Format4:
 		case pendingKey == nil:
 			pendingKey, _ = keyring.FindPendingKey(ctx, f.Client)
 			foundAt = time.Now().UnixMilli()

@@ -283,8 +283,6 @@ func (f *follower) runReports(ctx context.Context) {
 		currentAt := f.verifyRestorableTime(ctx)
 		if currentAt == 0 {
 			return changelog.PollInterval
-		} else if f.Client.GetState().Format < model.Format2 {
-			return time.Second
 		}
 		command := indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{LastBackupAt: currentAt, IsArchive: true}}
 		if _, err := f.Client.Commit(ctx, command); err != nil {

@@ -34,7 +34,7 @@ func (n *Node) watchLeaders() {
 	}
 }
 
-// watchLeader repeats the call until ctx ends. It backs off, because release 0.1.0 refuses every call.
+// watchLeader repeats the call until ctx ends. It backs off while the call fails.
 func (n *Node) watchLeader(ctx context.Context, address string) {
 	var backoff wait.Backoff
 	for ctx.Err() == nil {

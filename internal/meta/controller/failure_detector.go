@@ -222,7 +222,7 @@ func (d *failureDetector) recordHeartbeat(view View, request *wire.HeartbeatRequ
 //
 // The kernel may deliver a killed process's heartbeat after its successor has registered. A process
 // therefore supersedes only what happened before its last reply. A running one qualifies with its next heartbeat.
-func (d *failureDetector) takeRegistrations(format model.Format) *ring.Change {
+func (d *failureDetector) takeRegistrations() *ring.Change {
 	requests := slices.SortedFunc(maps.Values(d.registrations), func(a, b pendingRegistration) int {
 		return cmp.Or(cmp.Compare(a.Registration.Name, b.Registration.Name),
 			cmp.Compare(a.Registration.Disk, b.Registration.Disk))
@@ -237,16 +237,14 @@ func (d *failureDetector) takeRegistrations(format model.Format) *ring.Change {
 		}
 		delete(d.registrations, request.Registration.Disk)
 		change.Register = append(change.Register, request.Registration)
-		if request.Report.IsFull && format >= model.Format2 {
+		if request.Report.IsFull {
 			change.FullDisks = append(change.FullDisks, request.Registration.Disk)
 		}
 	}
 	if len(change.Register) == 0 {
 		return nil
 	}
-	if format >= model.Format4 {
-		change.CheckedEpoch = d.placementMap.GetEpoch()
-	}
+	change.CheckedEpoch = d.placementMap.GetEpoch()
 	return &change
 }
 
@@ -261,7 +259,7 @@ func (d *failureDetector) detectChange(now time.Time, view View) *ring.Change {
 	}
 	d.lastStep = now
 
-	if change := d.takeRegistrations(view.State.Format); change != nil {
+	if change := d.takeRegistrations(); change != nil {
 		return change
 	}
 	var changes []ring.HealthChange

@@ -29,7 +29,7 @@ func (d *failureDetector) assessHealth(now time.Time, node *ring.Node, view View
 		downSince := cmp.Or(node.Health.DownSince, now.UnixMilli())
 		return ring.Health{
 			IsDown: true, IsDead: true, DownSince: downSince, ReturnCount: node.Health.ReturnCount,
-			HasFailedDisk: view.State.Format >= model.Format4,
+			HasFailedDisk: true,
 		}
 	case seen.report.IsHung:
 		return assessSilentNode(now, node.Health, view.Settings.RepairDelay)

@@ -31,7 +31,7 @@ func TestFormat1StoresNoNewTableOrField(t *testing.T) {
 
 	require.NoError(t, f.readView(func(v *view) {
 		require.LessOrEqual(t, findLastField(v.Get(rows.TableHeader.EncodePrefix())), lastHeaderField)
-		for key := range v.ScanRange(nil, nil) {
+		for key := range v.ScanRange(nil, rows.FirstLocalTable.EncodePrefix()) {
 			require.Contains(t, format1Tables, string(key[:1]))
 		}
 	}))

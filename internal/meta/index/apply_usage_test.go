@@ -54,7 +54,6 @@ func TestUpgradeCountsEachVersionOnceWhileClientsWrite(t *testing.T) {
 	}
 	f.commitMany(6*keyCount, drawCommand)
 	usageQuery := indexquery.Query{BucketUsage: true}
-	require.ErrorContains(t, f.query(usageQuery).Error, "upgraded")
 
 	f.requireCommit(indexcmd.Command{UpgradeFormat: model.Format2})
 	stepCount := 0

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"photostore/internal/base/codec"
-	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/apply"
 	"photostore/internal/meta/index/rows"
 )
@@ -85,15 +84,14 @@ func (s *filterStore) isCopyDue(filter *keyFilter) bool {
 }
 
 // storeFilter does the three steps. It follows the last command of each transaction.
-func (f *keyFilters) storeFilter(writer apply.Writer, format model.Format) {
+func (f *keyFilters) storeFilter(writer apply.Writer) {
 	store, filter := &f.store, f.current
 	if len(store.createdHashes) > 0 {
 		writer.SetRow(rows.TableFilterLog.EncodeNumber(store.nextSequence), store.createdHashes)
 		store.nextSequence++
 		store.createdHashes = nil
 	}
-	// Release 0.1.0 would create keys without logging them.
-	if filter == nil || format < model.Format2 {
+	if filter == nil {
 		return
 	}
 	if store.isCopyDue(filter) {

@@ -96,15 +96,6 @@ func TestStoredKeyFilterFollowsTheCacheSize(t *testing.T) {
 	require.GreaterOrEqual(t, len(f.waitForKeyFilter().words), wordCount)
 }
 
-func TestFormat1StoresNoKeyFilter(t *testing.T) {
-	t.Parallel()
-	f := newFixtureWithFormat(t, 1, model.Format1)
-	f.waitForStoredKeyFilter()
-	f.requireCommit(f.buildPut(f.createBucket(model.Bucket{Name: "photos"}), "a"))
-	require.Zero(t,
-		f.countRows(rows.TableFilterLog)+f.countRows(rows.TableFilterCopy)+f.countRows(rows.TableFilterChunk))
-}
-
 func TestRebuildOfTheLargestKeyFilterLeavesABlockCache(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)

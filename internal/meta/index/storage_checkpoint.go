@@ -29,7 +29,7 @@ const (
 	maxRetainedReplayBytes = 64 << 10
 )
 
-// chainKeyPrefix is in a range that no release scans or includes in its checksum, from format 2 on.
+// chainKeyPrefix is in a range that the checksum leaves out.
 var chainKeyPrefix = rows.TableFilterCopy.EncodeName("chain")
 
 // CheckFiles runs pebblecheck.CheckFiles on the database that Open would use in directory.

@@ -47,11 +47,8 @@ func (x *Index) runTransaction(position model.AppliedPosition, run func(*apply.T
 		next, err := t.Finish()
 		deletedKeys := writes.listDeletedKeys(listedTables)
 		if err == nil {
-			x.keyFilters.storeFilter(writer, next.Format)
-			// The checksum of release 0.1.0 would include the chain's rows.
-			if next.Format >= model.Format2 {
-				writes.chain = x.chain
-			}
+			x.keyFilters.storeFilter(writer)
+			writes.chain = x.chain
 			err = writes.commit()
 		}
 		if err := errors.Join(err, writes.close()); err != nil {

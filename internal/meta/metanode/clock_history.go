@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"photostore/internal/base/wait"
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus"
@@ -74,7 +73,7 @@ func (n *node) runFollowerClockPolls(ctx context.Context) {
 	transport := rpc.NewClient(n.clientConfig.Credentials)
 	defer transport.Close()
 	wait.Repeat(ctx, clockPollInterval, func() {
-		if n.controller.Load() != nil || n.index.GetState().Format < model.Format4 {
+		if n.controller.Load() != nil {
 			return
 		}
 		ctx, cancel := context.WithTimeout(ctx, clockPollTimeout)

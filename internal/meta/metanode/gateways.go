@@ -67,7 +67,7 @@ func (n *leaderTerm) runGatewayUpdates(ctx context.Context) {
 				update.Add = append(update.Add, id)
 			}
 		}
-		if len(update.Add) > 0 && n.index.GetState().Format >= model.Format3 {
+		if len(update.Add) > 0 {
 			n.commitMaintenance(ctx, []indexcmd.Command{{UpdateGateways: update}})
 		}
 	})

@@ -8,7 +8,6 @@ import (
 
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
@@ -110,11 +109,11 @@ func (n *leaderTerm) pollClocks(termCtx context.Context) {
 	}
 }
 
-// readWallTime returns the bounds of groupClock. Before model.Format4, a majority may lack the method.
+// readWallTime returns the bounds of groupClock.
 func (n *leaderTerm) readWallTime() (earliest, latest time.Time, isKnown bool) {
 	if clock := n.clock.Load(); clock != nil {
 		earliest, latest = clock.readBounds(time.Now())
 		return earliest, latest, true
 	}
-	return time.Now(), time.Now(), n.index.GetState().Format < model.Format4
+	return time.Time{}, time.Time{}, false
 }

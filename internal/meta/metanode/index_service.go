@@ -25,7 +25,6 @@ const (
 )
 
 func (n *node) registerIndexHandlers(server *rpc.Server) {
-	server.SetFormatExemption(isLogFollowerCall)
 	wire.MethodRead.Handle(server, n.handleRead)
 	wire.MethodCommit.Handle(server, n.handleCommit)
 	wire.MethodListErasurePasses.Handle(server, n.handleListErasurePasses)

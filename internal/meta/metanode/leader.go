@@ -10,7 +10,6 @@ import (
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
-	"photostore/internal/cluster/model"
 	"photostore/internal/meta/controller"
 	"photostore/internal/meta/index"
 )
@@ -41,7 +40,7 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		}
 		// The duties start from the whole committed state, which a new leader may not have applied.
 		if n.group.ReadBarrier(termCtx) != nil || n.index.GetMap() == nil ||
-			n.rollbacks.confirmAppliedTerm(termCtx) != nil {
+			n.rollbacks.confirmAppliedTerm(termCtx) != nil || n.raiseStoredFormat(termCtx) != nil {
 			_ = wait.Sleep(ctx, maintenanceInterval) // The loop ends with ctx.
 			continue
 		}
@@ -93,7 +92,7 @@ func (n *leaderTerm) runMaintenance(ctx context.Context) {
 func (n *leaderTerm) runProgressUpdates(ctx context.Context, runner *controller.Runner) {
 	wait.Repeat(ctx, progressUpdateInterval, func() {
 		total := runner.GetMovementVnodes()
-		if n.index.GetState().Format >= model.Format2 && total != n.index.GetSettings().MovementVnodes {
+		if total != n.index.GetSettings().MovementVnodes {
 			update := &indexcmd.UpdateSettings{MovementVnodes: &total}
 			n.commitMaintenance(ctx, []indexcmd.Command{{UpdateSettings: update}})
 		}

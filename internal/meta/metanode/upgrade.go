@@ -2,10 +2,9 @@ package metanode
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
-	"reflect"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -13,12 +12,10 @@ import (
 	"photostore/internal/base/codec"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
-	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
-	"photostore/internal/cluster/wire"
 )
 
 const (
@@ -59,12 +56,30 @@ func (n *leaderTerm) runFormatUpgrade(ctx context.Context) {
 }
 
 func (n *leaderTerm) raiseFormat(ctx context.Context) error {
-	unfilteredRules := n.index.ListUnfilteredRules()
-	command := indexcmd.Command{UpgradeFormat: model.NewestFormat, FirstDataKey: new(model.GenerateDataKey())}
-	if _, err := n.client.Commit(ctx, command); err != nil {
+	if _, err := n.client.Commit(ctx, indexcmd.Command{UpgradeFormat: model.NewestFormat}); err != nil {
 		return err
 	}
 	n.logger.Info("raised the cluster's format", "format", model.NewestFormat)
+	return nil
+}
+
+// raiseStoredFormat raises an index of an earlier release to model.OldestServedFormat. No client accepts the index
+// before, so the leader proposes the batch itself. No process of such a release can connect, so it waits for none.
+func (n *node) raiseStoredFormat(ctx context.Context) error {
+	state := n.index.GetState()
+	if state.Format >= model.OldestServedFormat {
+		return nil
+	}
+	unfilteredRules := n.index.ListUnfilteredRules()
+	commands := []indexcmd.Command{{UpgradeFormat: model.OldestServedFormat, FirstDataKey: new(model.GenerateDataKey())}}
+	_, _, err := n.group.Propose(ctx, codec.Marshal(indexcmd.Batch{
+		Version: indexcmd.SelectBatchVersion(commands), Cluster: state.Cluster, Lineage: state.Lineage,
+		KnownIndex: state.Index, Time: time.Now().UnixMilli(), Commands: commands,
+	}))
+	if format := n.index.GetState().Format; format < model.OldestServedFormat {
+		return errors.Join(fmt.Errorf("the index still has format %d", format), err)
+	}
+	n.logger.Info("raised the cluster's format", "format", model.OldestServedFormat)
 	for bucket, ruleIDs := range unfilteredRules {
 		n.logger.Warn("disabled lifecycle rules that have neither Filter nor Prefix",
 			"bucket", bucket, "rules", ruleIDs)
@@ -94,17 +109,4 @@ func findUpgradeObstacle(
 		}
 	}
 	return nil
-}
-
-// isLogFollowerCall selects the calls with which an archive of release 0.3.0 continues its log: the read of entries,
-// which it stores without decoding them, and that of the bare state. It would repeat a refused call for ever.
-func isLogFollowerCall(peerFormat model.Format, method string, message []byte) bool {
-	if peerFormat != model.Format3 {
-		return false
-	}
-	var request wire.ReadRequest
-	stateQuery := indexquery.Query{Resolve: &indexquery.ResolveQuery{}}
-	readsRows := func(query indexquery.Query) bool { return !reflect.DeepEqual(query, stateQuery) }
-	return method == wire.MethodReadLog.Name || (method == wire.MethodRead.Name &&
-		codec.Unmarshal(message, &request) == nil && !slices.ContainsFunc(request.Queries, readsRows))
 }

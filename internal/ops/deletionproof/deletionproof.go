@@ -51,7 +51,6 @@ type HolderKind string
 
 // The kinds of holder.
 const (
-	KindFormat       HolderKind = "format"
 	KindRestore      HolderKind = "restore"
 	KindReplacedDisk HolderKind = "replaced_disk"
 	KindBucket       HolderKind = "bucket"
@@ -91,10 +90,6 @@ type checker struct {
 // Run fails only if the index or a backup directory cannot be read.
 func Run(ctx context.Context, index *metaclient.Client, options Options) (*Report, error) {
 	c := &checker{Options: options, index: index}
-	format, err := c.checkFormat(ctx)
-	if err != nil {
-		return nil, err
-	}
 	restores, err := c.applyRestores(ctx)
 	if err != nil {
 		return nil, err
@@ -123,7 +118,7 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (*Repor
 	if err != nil {
 		return nil, err
 	}
-	holders = append(holders, uploads, replacedDisks, restores, format)
+	holders = append(holders, uploads, replacedDisks, restores)
 	all := append([]Holder{}, slices.Concat(holders...)...) // JSON shows an empty array, not null.
 	return &Report{Before: options.Before.UTC(), IsErased: len(all) == 0, Holders: all}, ctx.Err()
 }

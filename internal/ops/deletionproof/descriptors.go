@@ -30,16 +30,6 @@ func (c *checker) newDescriptorSearch(ctx context.Context) (*descriptorSearch, e
 	return &descriptorSearch{index: c.index, settings: result.Settings}, err
 }
 
-// checkFormat precedes the stages, which rely on the records of model.Format4.
-func (c *checker) checkFormat(ctx context.Context) ([]Holder, error) {
-	state, err := c.index.RefreshState(ctx)
-	if err != nil || state.Format >= model.Format4 {
-		return nil, err
-	}
-	return []Holder{{Kind: KindFormat, Reason: fmt.Sprintf("format %d records neither removed tags nor "+
-		"replaced disks; upgrade every process", state.Format)}}, nil
-}
-
 // searchKeys fails only if the index does not answer. It ends with the first unreadable descriptor of a bucket.
 // It also corrects TagsReplacedAt in keys.
 func (s *descriptorSearch) searchKeys(ctx context.Context, bucket string, keys []indexread.KeyHistory) error {

@@ -17,7 +17,7 @@ import (
 // Only the other disks remember them.
 func (c *checker) checkUnknownDisks(ctx context.Context, placementMap *ring.Map) ([]Holder, error) {
 	state := c.index.GetState()
-	if c.HasWipedUnknownDisks || state.Format < model.Format4 {
+	if c.HasWipedUnknownDisks {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.NodeTimeout)

@@ -43,9 +43,6 @@ func (m *mirror) prepareBuckets(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if sourceState.Format < model.Format3 {
-		return errors.New("a mirror needs every process of the source cluster to be upgraded to release 0.3.0")
-	}
 	stored, _ := m.queue.getState()
 	isEmptyByName := map[string]bool{}
 	for name := range m.Buckets {

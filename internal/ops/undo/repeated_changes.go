@@ -22,9 +22,7 @@ func (u *undoer) readRestoreTime(ctx context.Context) (time.Time, error) {
 	targetTime := u.Time.UnixMilli()
 	present := max(time.Now().UnixMilli(), targetTime+1)
 	finishedAt, upgradedAt := settings.GetRestoreFinishedAt(), settings.Format4UpgradedAt
-	if state.Format < model.Format4 {
-		upgradedAt = present
-	} else if settings.NeedsSalvage(state.Lineage) {
+	if settings.NeedsSalvage(state.Lineage) {
 		finishedAt = max(finishedAt, present)
 	}
 	lineage := state.Lineage

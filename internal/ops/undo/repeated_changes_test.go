@@ -21,6 +21,7 @@ type slowRestoreIndex struct {
 func (i slowRestoreIndex) QueryAll(
 	context.Context, []indexquery.Query,
 ) ([]indexquery.QueryResult, indexquery.State, error) {
+	i.settings.CollectionEnabled = true
 	return []indexquery.QueryResult{{
 		Restores: &indexquery.RestoreHistory{Points: []indexquery.RestorePoint{{Time: 2000}}},
 		Settings: &i.settings, Objects: &indexquery.ObjectPage{Objects: i.versions},

@@ -75,7 +75,6 @@ type undoer struct {
 	lastVersion model.VersionID
 	// startIndex precedes every change that a client made after the run began.
 	startIndex model.LogIndex
-	format     model.Format
 	report     Report
 }
 
@@ -99,7 +98,7 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 		return nil, err
 	}
 	u := &undoer{Options: options, index: index, bucket: bucket, lastVersion: model.VersionID(result.LastID)}
-	u.startIndex, u.format = state.Index, state.Format
+	u.startIndex = state.Index
 	if u.report.RestoredAt, err = u.readRestoreTime(ctx); err != nil {
 		return nil, err
 	}
@@ -197,7 +196,7 @@ func (u *undoer) checkHiddenKeys(ctx context.Context, changes []*change) error {
 			query.RemovedDeletes = append(query.RemovedDeletes, target)
 		}
 	}
-	if len(hidden) == 0 || u.format < model.Format4 {
+	if len(hidden) == 0 {
 		return nil
 	}
 	result, _, err := indexread.RunQuery(ctx, u.index, query)

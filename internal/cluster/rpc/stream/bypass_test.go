@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/cluster/model"
 )
 
 func newTLSConfig(t testing.TB) *tls.Config {
@@ -29,7 +30,7 @@ func newTLSConfig(t testing.TB) *tls.Config {
 	trusted.AddCert(certificate)
 	return &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: privateKey}},
-		RootCAs:      trusted, ServerName: "test", NextProtos: ProtocolNames[:], SessionTicketsDisabled: true,
+		RootCAs:      trusted, ServerName: "test", NextProtos: ListProtocolNames(model.NewestFormat, model.NewestFormat), SessionTicketsDisabled: true,
 	}
 }
 

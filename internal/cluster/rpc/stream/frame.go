@@ -18,11 +18,11 @@ const (
 	// MaxPayloadSize is the largest raw payload in bytes.
 	MaxPayloadSize = 16 << 20
 
-	// shortHeaderSize covers the kind (1 byte), the length of the method name (1), the call ID (8),
+	// durationOffset follows the kind (1 byte), the length of the method name (1), the call ID (8),
 	// the length of the message (4) and the length of the payload (4), all big-endian.
-	shortHeaderSize = 18
-	// headerSize adds a duration in microseconds (4), which the formats before model.Format3 lack.
-	headerSize = shortHeaderSize + 4
+	durationOffset = 18
+	// headerSize adds a duration in microseconds (4).
+	headerSize = durationOffset + 4
 	// initialHeadSize holds the name and message of a blob call without growing.
 	initialHeadSize = 256
 )
@@ -40,8 +40,7 @@ const (
 	KindKeepalive
 	// kindUntaggedResponse encodes a KindResponse whose payload bypasses TLS without a PayloadTag.
 	kindUntaggedResponse
-	// KindCancel says that the caller no longer needs the result of a call. It has no content, and is
-	// not sent to a peer of a format before model.Format3.
+	// KindCancel says that the caller no longer needs the result of a call. It has no content.
 	KindCancel
 )
 
@@ -137,15 +136,7 @@ func checkSizes(messageSize, payloadSize int) error {
 	return nil
 }
 
-func getHeaderSize(format model.Format) int {
-	if format < model.Format3 {
-		return shortHeaderSize
-	}
-	return headerSize
-}
-
-// encodeHeader returns the part of header that format has.
-func (f *OutgoingFrame) encodeHeader(header *[headerSize]byte, format model.Format) []byte {
+func (f *OutgoingFrame) encodeHeader(header *[headerSize]byte) []byte {
 	header[0], header[1] = byte(f.kind), f.methodSize
 	if f.tag != nil {
 		header[0] |= taggedPayloadFlag
@@ -159,8 +150,8 @@ func (f *OutgoingFrame) encodeHeader(header *[headerSize]byte, format model.Form
 	if !f.Deadline.IsZero() {
 		duration = max(time.Until(f.Deadline), time.Microsecond) // Zero would mean no deadline.
 	}
-	binary.BigEndian.PutUint32(header[shortHeaderSize:], uint32(min(duration.Microseconds(), math.MaxUint32)))
-	return header[:getHeaderSize(format)]
+	binary.BigEndian.PutUint32(header[durationOffset:], uint32(min(duration.Microseconds(), math.MaxUint32)))
+	return header[:]
 }
 
 func (f *OutgoingFrame) getSize() int { return headerSize + f.head.Len() + f.payload.getSize() }

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"photostore/internal/base/buffer"
-	"photostore/internal/cluster/model"
 )
 
 // IncomingFrame is a received frame. Method and Message point into Head.
@@ -33,7 +32,6 @@ type frameReader struct {
 	source io.Reader
 	// bypassSource has the payloads that bypass TLS.
 	bypassSource io.Reader
-	format       model.Format
 	header       [headerSize]byte
 	// budget, unless it is nil, covers each large payload while it arrives. holdsBudget is set meanwhile.
 	budget      *semaphore.Weighted
@@ -44,12 +42,12 @@ type frameReader struct {
 
 // readFrame returns the next frame. The caller releases its Head and Payload.
 func (r *frameReader) readFrame() (IncomingFrame, error) {
-	if _, err := io.ReadFull(r.source, r.header[:getHeaderSize(r.format)]); err != nil {
+	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
 		return IncomingFrame{}, err
 	}
 	frame := IncomingFrame{
 		Kind: Kind(r.header[0] &^ taggedPayloadFlag), CallID: binary.BigEndian.Uint64(r.header[2:]),
-		Duration: time.Duration(binary.BigEndian.Uint32(r.header[shortHeaderSize:])) * time.Microsecond,
+		Duration: time.Duration(binary.BigEndian.Uint32(r.header[durationOffset:])) * time.Microsecond,
 	}
 	methodSize := int(r.header[1])
 	messageSize, payloadSize := int(binary.BigEndian.Uint32(r.header[10:])), int(binary.BigEndian.Uint32(r.header[14:]))

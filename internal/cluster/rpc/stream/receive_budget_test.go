@@ -11,13 +11,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"photostore/internal/base/buffer"
-	"photostore/internal/cluster/model"
 )
 
 func TestPayloadWithoutRoomIsDiscardedAndTheStreamContinues(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		payload := buffer.Wrap(make([]byte, minBudgetedPayloadBytes))
-		encoded := marshalFrame(t, model.Format2, IncomingFrame{Kind: KindRequest, Payload: payload})
+		encoded := marshalFrame(t, IncomingFrame{Kind: KindRequest, Payload: payload})
 		budget := semaphore.NewWeighted(minBudgetedPayloadBytes)
 
 		stalledSource, stalledPeer := io.Pipe()
@@ -47,7 +46,7 @@ func TestBypassPayloadWithoutRoomIsDiscarded(t *testing.T) {
 		frame, err := EncodeFrame(KindRequest, "put", nil, Payload{Buffer: payload})
 		require.NoError(t, err)
 		frame.BypassTLS(GeneratePayloadTag(payload.Bytes))
-		head := slices.Concat(frame.encodeHeader(new([headerSize]byte), model.Format2), frame.head.Bytes, frame.tag[:])
+		head := slices.Concat(frame.encodeHeader(new([headerSize]byte)), frame.head.Bytes, frame.tag[:])
 		bypassSource := bytes.NewReader(append([]byte{bypassMarker}, payload.Bytes...))
 		reader := &frameReader{
 			source: bytes.NewReader(head), bypassSource: bypassSource, budget: semaphore.NewWeighted(1),

@@ -65,22 +65,7 @@ func (s *Stream) Handshake(
 		return 0, err
 	}
 	s.reader.source, s.reader.bypassSource = s.tls, payloadReader{&s.socket}
-	s.reader.format = parseProtocolName(s.tls.ConnectionState().NegotiatedProtocol)
-	return s.reader.format, nil
-}
-
-// ProtocolNames has the ALPN name of each model.Format, newest first.
-var ProtocolNames = [model.NewestFormat]string{
-	"photostore/5", "photostore/4", "photostore/3", "photostore/2", "photostore/1",
-}
-
-func parseProtocolName(name string) model.Format {
-	for index, candidate := range ProtocolNames {
-		if candidate == name {
-			return model.NewestFormat - model.Format(index)
-		}
-	}
-	return model.Format1
+	return parseProtocolName(s.tls.ConnectionState().NegotiatedProtocol), nil
 }
 
 // CountReceivedBytes returns the bytes that have been read from the connection.
@@ -172,9 +157,7 @@ func (s *Stream) writeBatch(batch []OutgoingFrame, size int) error {
 	}
 	for index := range batch {
 		frame := &batch[index]
-		if frame.kind != KindCancel || s.reader.format >= model.Format3 {
-			appendPart(frame.encodeHeader(&s.header, s.reader.format))
-		}
+		appendPart(frame.encodeHeader(&s.header))
 		appendPart(frame.head.Bytes)
 		if frame.tag != nil {
 			appendPart(frame.tag[:])

@@ -129,7 +129,6 @@ func (r Receiver) download(ctx context.Context, address string, checkpoint *wire
 		return nil
 	}
 	// If the member's own files are corrupt, it gives up leadership and provides no further checkpoint.
-	// Release 0.1.0 lacks the method.
 	verifyCtx, cancelVerification := r.applyCallTimeout(ctx)
 	defer cancelVerification()
 	_, _ = wire.MethodVerifyIndex.Call(verifyCtx, r.Client, address, &rpc.Empty{})

@@ -24,7 +24,7 @@ type backpressure struct {
 }
 
 // reportsAppliedIndex reports whether the field Commit of message, which Raft leaves unused, holds its
-// sender's applied index. It is zero before release 0.3.0.
+// sender's applied index.
 func reportsAppliedIndex(message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgAppResp || message.GetType() == raftpb.MsgHeartbeatResp
 }

@@ -136,8 +136,7 @@ func (c *Core) startCampaign() {
 //
 // Raft takes the next term, and relies on stored votes to give it one leader. A disk that was rolled
 // back has lost its votes, so two leaders could write different entries with equal terms and indexes,
-// which Raft takes to be the same entry. collectReady drops the requests of the skipped term. Voters
-// need no change, so this also works beside members of release 0.1.0.
+// which Raft takes to be the same entry. collectReady drops the requests of the skipped term.
 func (c *Core) drawTerm() {
 	status := c.node.BasicStatus()
 	if status.RaftState != raft.StateCandidate || status.GetTerm() == c.election.drawnTerm {

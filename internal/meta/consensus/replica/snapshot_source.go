@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"photostore/internal/base/codec"
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
 )
 
@@ -42,14 +41,14 @@ func (c *Core) chooseSnapshotSource() string {
 		report := c.getPeer(member.ID).report
 		term, err := c.log.Term(report.Applied.Index)
 		isContinued := err == nil && term == report.Applied.Term && report.Group == c.record.Group
-		if isContinued && report.Format >= model.Format3 && !report.IsDiskLow {
+		if isContinued && !report.IsDiskLow {
 			return member.Address
 		}
 	}
 	return ""
 }
 
-// decodeSnapshotOffer returns the zero value for the offer of a release before 0.3.0.
+// decodeSnapshotOffer returns the zero value for a snapshot without an offer.
 func decodeSnapshotOffer(snapshot *raftpb.Snapshot) (offer wire.SnapshotOffer) {
 	if codec.Unmarshal(snapshot.GetData(), &offer) != nil {
 		return wire.SnapshotOffer{}

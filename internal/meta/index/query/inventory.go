@@ -136,41 +136,12 @@ func (b *manifestPageBuilder) isFull() bool {
 	return b.rowCount == min(b.query.Limit, maxInventoryCount) || b.blobCount >= maxInventoryCount
 }
 
-// readManifests reads up to Limit rows. Any member may serve any page, and releases before model.Format4 know only
-// the table order. So the format selects the order of the first page, and the cursor that of the others: a row key
-// starts with its table, and a result of encodeManifestCursor with 0.
+// readManifests reads up to Limit rows, by bucket, by key, and newest first. A version keeps its position in that
+// order when it becomes current or noncurrent. The cursor names the last row that was read.
 func (v *View) readManifests(query *indexquery.ManifestsQuery) (*indexquery.ManifestPage, error) {
 	if query.Limit <= 0 {
 		return nil, model.Errorf(model.CodeInvalidArgument, "the limit is %d, expected a positive number", query.Limit)
 	}
-	isTableOrder := v.Format < model.Format4
-	if len(query.Cursor) > 0 {
-		isTableOrder = query.Cursor[0] != 0
-	}
-	if isTableOrder {
-		return v.readManifestsInTableOrder(query), nil
-	}
-	return v.readManifestsInKeyOrder(query)
-}
-
-// readManifestsInTableOrder reads the current versions and then all others, so a walk can miss or repeat a version
-// that moves between the tables. The cursor is the key of the next row.
-func (v *View) readManifestsInTableOrder(query *indexquery.ManifestsQuery) *indexquery.ManifestPage {
-	builder := manifestPageBuilder{query: query}
-	for key, value := range v.ScanVersions(query.Cursor) {
-		if builder.isFull() {
-			builder.page.Next = slices.Clone(key)
-			break
-		}
-		target := rows.DecodeObjectKey(key)
-		builder.addRow(v.BucketsByID[target.Bucket].Name, v.DecodeVersion(target.Key, value, rows.Table(key[0])))
-	}
-	return &builder.page
-}
-
-// readManifestsInKeyOrder reads by bucket, by key, and newest first. A version keeps its position in that
-// order when it becomes current or noncurrent. The cursor names the last row that was read.
-func (v *View) readManifestsInKeyOrder(query *indexquery.ManifestsQuery) (*indexquery.ManifestPage, error) {
 	after, afterVersion, err := decodeManifestCursor(query.Cursor)
 	if err != nil {
 		return nil, err

@@ -10,11 +10,7 @@ import (
 
 // ListUsage returns the usage of every bucket, sorted by name.
 func (v *View) ListUsage() ([]indexquery.BucketUsage, error) {
-	switch {
-	case v.Format < model.Format2:
-		return nil, model.Errorf(model.CodeInvalidRequest,
-			"buckets are counted once every process has been upgraded to format %d", model.Format2)
-	case !v.IsUsageComplete:
+	if !v.IsUsageComplete {
 		return nil, model.Errorf(model.CodeInvalidRequest,
 			"the versions from before the upgrade are still being counted: %d so far", v.countVersions())
 	}
