@@ -12,7 +12,9 @@ import (
 func (c client) TestErrorDetails(*testing.T) {
 	c.send("PUT", "key", "photo").expectStatus(200)
 	const past = "Mon, 01 Jan 2001 00:00:00 GMT"
-	expectCondition := func(r reply, name string) { r.expectError(412, "PreconditionFailed").expectTexts("Condition", name) }
+	expectCondition := func(r reply, name string) {
+		r.expectError(412, "PreconditionFailed").expectTexts("Condition", name)
+	}
 	expectCondition(c.send("PUT", "key", "other", "If-None-Match: *"), "If-None-Match")
 	expectCondition(c.send("PUT", "key", "other", `If-Match: "other"`), "If-Match")
 	expectCondition(c.send("DELETE", "key", "", `If-Match: "other"`), "If-Match")
