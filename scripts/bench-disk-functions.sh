@@ -43,8 +43,11 @@ unmount_disks() {
 
 # compute_flash_bytes prints FLASH_PERCENT of one disk's share of three replicas of the preloaded photos.
 compute_flash_bytes() {
-  tr , '\n' <<<"$sizes" | sed -E 's/:.*//; s/B//g; s/^[^-]*$/&-&/; s/-/\n/' | numfmt --from=auto |
-    jq -s "add / 2 * $photo_count * 3 / $disk_count * $FLASH_PERCENT / 100 | round"
+  # Each size becomes a minimum, a maximum and the deviation of a lognormal distribution.
+  tr , '\n' <<<"$sizes" | sed -E 's/:.*//; s/B//g; /~/!s/$/~0/; s/^([^-]*)~/\1-\1~/; s/[-~]/ /g' |
+    numfmt --from=auto --field=1-2 | awk -v copies=$((photo_count * 3)) -v disk_count="$disk_count" \
+    -v percent="$FLASH_PERCENT" '{ bytes += ($1 + $2) / 2 * exp($3 * $3 / 2) }
+      END { printf "%.0f\n", bytes * copies / disk_count * percent / 100 }'
 }
 
 # set_slowdown FACTOR [DISK_NUMBER] multiplies the service times of one disk or of all. 0 removes the delay.

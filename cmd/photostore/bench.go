@@ -47,10 +47,12 @@ type benchTargetFlags struct {
 type benchWorkloadFlags struct {
 	Mix         string  `default:"${default_mix}" help:"Weighted operations: get, range, head, put, delete, list."`
 	Keys        string  `default:"${default_keys}" help:"Weighted key distributions of reads: zipf, newest, uniform, library, viral."`
-	Sizes       string  `default:"${default_sizes}" help:"Weighted object sizes or ranges of sizes."`
+	Sizes       string  `default:"${default_sizes}" help:"Weighted object sizes, ranges such as 1MB-3MB, or lognormal distributions such as 2MB~0.5."`
 	Renditions  bool    `help:"Store each photo once for each entry of --sizes. The weights then apply to reads."`
 	Photos      int     `default:"50000" help:"Number of photos to preload."`
 	Skew        float64 `default:"0.99" help:"Exponent of the zipf and newest distributions."`
+	Bursts      string  `placeholder:"LIST" help:"Periods in which an open loop multiplies a rate, as OPERATION:FACTOR@START+LENGTH[/PERIOD]: put:5@30s+10s or all:2@0s+5s/1m."`
+	Variation   float64 `default:"0" help:"Standard deviation of the logarithm of each operation's rate, which an open loop draws again in each second."`
 	Seed        uint64  `placeholder:"N" help:"Seed of the preloaded keys and bytes. The default is random."`
 	SkipPreload bool    `xor:"preload" help:"Use the objects of an earlier run with the same --seed, --photos, --sizes and --renditions."`
 	PreloadOnly bool    `xor:"preload" help:"Exit after the preload."`
@@ -101,6 +103,9 @@ func (c *benchRunCommand) Validate() error {
 	}
 	if factors := c.Load.Overloads; len(factors) > 0 && (c.Load.Concurrency <= 0 || !(slices.Min(factors) > 0)) {
 		return errors.New("--overloads needs positive factors and --concurrency")
+	}
+	if (c.Workload.Bursts != "" || c.Workload.Variation != 0) && c.Load.Concurrency != 0 {
+		return errors.New("--bursts and --variation need an open loop, without --concurrency")
 	}
 	if c.Load.StartAt != 0 && c.isSearch() {
 		return errors.New("--start-at needs --rate or --concurrency")
@@ -181,6 +186,7 @@ func (c *benchRunCommand) createGenerator() (*bench.Generator, error) {
 	return bench.NewGenerator(target, bench.Workload{
 		Mix: c.Workload.Mix, Keys: c.Workload.Keys, Sizes: c.Workload.Sizes, Renditions: c.Workload.Renditions,
 		Photos: c.Workload.Photos, Skew: c.Workload.Skew, Seed: c.Workload.Seed,
+		Bursts: c.Workload.Bursts, Variation: c.Workload.Variation,
 	})
 }
 

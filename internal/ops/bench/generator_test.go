@@ -188,13 +188,16 @@ func TestOpenLoopChargesAStallToEveryDelayedRequest(t *testing.T) {
 func TestScheduleCountsEachStartAsDueOrDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		load := Load{Rate: 10_000, Start: time.Now(), Duration: 3 * time.Second, MaxQueueDelay: 5 * time.Millisecond}
-		starts, dueCount := &schedule{load: load, nextSeconds: -1}, 0
+		workload, err := parseWorkload(newTestWorkload("get"))
+		require.NoError(t, err)
+		load.Warmup = time.Second
+		starts, dueCount := newSchedule(load, workload), 0
 		for range 4000 {
 			time.Sleep(time.Millisecond)
-			intendedStart, isDue := starts.takeDue()
+			next, isDue := starts.takeDue()
 			if isDue {
 				dueCount++
-				require.LessOrEqual(t, time.Since(intendedStart), load.MaxQueueDelay+time.Microsecond)
+				require.LessOrEqual(t, time.Since(next.intendedStart), load.MaxQueueDelay+time.Microsecond)
 			}
 		}
 		require.InDelta(t, 3000, dueCount, 20)

@@ -58,7 +58,7 @@ func (s *objectSet) getObject(index int) object {
 	if !s.workload.Renditions {
 		sizes = s.workload.sizeRanges.selectValue(float64(result.id>>11) / (1 << 53))
 	}
-	result.size = sizes.minimum + int64(hashInteger(^result.id)%uint64(sizes.maximum-sizes.minimum+1))
+	result.size = sizes.selectSize(hashInteger(^result.id))
 	return result
 }
 

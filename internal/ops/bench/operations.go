@@ -16,10 +16,13 @@ const listPageSize = 1000
 // errNothingToDelete ends a run whose mix has deletes and no uploads to replace the objects.
 var errNothingToDelete = errors.New("no object is left to delete")
 
-// performOperation sends one request of the mix. It returns the operation that it sent and the
-// number of object bytes transferred.
-func (g *Generator) performOperation() (Operation, int64, error) {
-	operation := g.workload.operations.selectValue(rand.Float64())
+func (g *Generator) drawOperation() Operation {
+	return g.workload.operations.selectValue(rand.Float64())
+}
+
+// performOperation sends one request. It returns the operation that it sent, which is a PUT if a DELETE has no
+// target, and the number of object bytes transferred.
+func (g *Generator) performOperation(operation Operation) (Operation, int64, error) {
 	switch operation {
 	case OperationDelete:
 		if index, ok := g.keySelector.takeDeletable(); ok {

@@ -56,7 +56,7 @@ func (g *Generator) MeasureOverloads(
 	runClosedLoop(ctx, load, func(time.Time) {
 		g.client.sdk.acquireConnection()
 		defer g.client.sdk.releaseConnection()
-		_, _, _ = g.performOperation() // The client records the outcome.
+		_, _, _ = g.performOperation(g.drawOperation()) // The client records the outcome.
 	})
 	capacity, err := g.client.sdk.summarizeAttempts()
 	if err != nil || capacity.Rate == 0 {
@@ -130,7 +130,7 @@ func (r *overloadRun) sendNextRequest(ctx context.Context, factor float64, group
 	sdk.acquireConnection()
 	group.Go(func() {
 		defer sdk.releaseConnection()
-		operation, byteCount, err := r.generator.performOperation()
+		operation, byteCount, err := r.generator.performOperation(r.generator.drawOperation())
 		if samples != nil {
 			samples.recordRequest(operation, intendedStart, 0, byteCount, err)
 		}

@@ -24,9 +24,9 @@ func TestSDKClientMakesThreeAttemptsAndCountsEach(t *testing.T) {
 	sdk := newSDKClient(generator.client, time.Now(), time.Now().Add(time.Hour))
 	generator.client.sdk = sdk
 	sdk.acquireConnection()
-	_, _, err := generator.performOperation()
+	_, _, err := generator.performOperation(generator.drawOperation())
 	assert.True(t, hasStatus(err, http.StatusServiceUnavailable))
-	_, size, err := generator.performOperation()
+	_, size, err := generator.performOperation(generator.drawOperation())
 	require.NoError(t, err)
 	attempts, err := sdk.summarizeAttempts()
 	require.NoError(t, err)

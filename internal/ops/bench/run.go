@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"sync"
 	"time"
@@ -72,9 +71,9 @@ func (g *Generator) Run(ctx context.Context, load Load) (*Result, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	samples := newRecorder(g.workload.Workload, load)
-	sendOne := func(intendedStart time.Time) {
-		queueDelay := time.Since(intendedStart)
-		operation, byteCount, err := g.performOperation()
+	sendOne := func(next arrival) {
+		queueDelay := time.Since(next.intendedStart)
+		operation, byteCount, err := g.performOperation(next.operation)
 		if errors.Is(err, errNothingToDelete) {
 			stop()
 			return
@@ -83,7 +82,7 @@ func (g *Generator) Run(ctx context.Context, load Load) (*Result, error) {
 		} else if err == nil {
 			g.successCount.Add(1)
 		}
-		samples.recordRequest(operation, intendedStart, queueDelay, byteCount, err)
+		samples.recordRequest(operation, next.intendedStart, queueDelay, byteCount, err)
 		if err != nil && load.LinkRates != "" {
 			sleepUntil(ctx, time.Now().Add(linkFailureDelay))
 		}
@@ -92,7 +91,7 @@ func (g *Generator) Run(ctx context.Context, load Load) (*Result, error) {
 	if load.Rate > 0 {
 		g.runOpenLoop(ctx, load, sendOne, samples)
 	} else {
-		runClosedLoop(ctx, load, sendOne)
+		runClosedLoop(ctx, load, func(now time.Time) { sendOne(arrival{now, g.drawOperation()}) })
 	}
 	result := samples.result
 	result.ElapsedSeconds = max(time.Since(load.Start).Seconds(), 0)
@@ -119,61 +118,15 @@ func (g *Generator) prepareRun(ctx context.Context, load Load) error {
 	return g.prepareDeletes(ctx, count)
 }
 
-// schedule is a Poisson process of intended starts. A backlog takes no memory: it is the distance
-// between the clock and the next intended start.
-type schedule struct {
-	load  Load
-	mutex sync.Mutex
-	// nextSeconds is relative to load.Start.
-	nextSeconds float64
-	// droppedCounts has, for each measured second, the starts that exceeded load.MaxQueueDelay.
-	droppedCounts []int
-}
-
-func (s *schedule) advanceStart() { s.nextSeconds += rand.ExpFloat64() / s.load.Rate }
-
-// dropExpiredStarts only counts them, so that a rate far above the target's costs little CPU.
-func (s *schedule) dropExpiredStarts(now time.Time) {
-	expiredSeconds := min(now.Sub(s.load.Start)-s.load.MaxQueueDelay, s.load.Duration).Seconds()
-	for ; s.nextSeconds < expiredSeconds; s.advanceStart() {
-		if s.nextSeconds < 0 {
-			continue
-		}
-		second := int(s.nextSeconds)
-		for len(s.droppedCounts) <= second {
-			s.droppedCounts = append(s.droppedCounts, 0)
-		}
-		s.droppedCounts[second]++
-	}
-}
-
-// takeDue consumes the next intended start if it has passed. Otherwise it returns the time of the
-// next one, or of the end of the run.
-func (s *schedule) takeDue() (next time.Time, isDue bool) {
-	now := time.Now()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.dropExpiredStarts(now)
-	if s.nextSeconds >= s.load.Duration.Seconds() {
-		return s.load.Start.Add(s.load.Duration), false
-	}
-	next = s.load.Start.Add(time.Duration(s.nextSeconds * float64(time.Second)))
-	if next.After(now) {
-		return next, false
-	}
-	s.advanceStart()
-	return next, true
-}
-
 // runOpenLoop starts requests on a schedule that does not depend on the answers. A goroutine that
 // finishes a request takes the next due one itself, so that the dispatcher does not limit the rate.
-func (g *Generator) runOpenLoop(ctx context.Context, load Load, sendOne func(time.Time), samples *recorder) {
+func (g *Generator) runOpenLoop(ctx context.Context, load Load, sendOne func(arrival), samples *recorder) {
 	load.MaxQueueDelay = cmp.Or(load.MaxQueueDelay, g.client.target.Timeout)
-	starts := &schedule{load: load, nextSeconds: -load.Warmup.Seconds()}
+	starts := newSchedule(load, g.workload)
 	slots := make(chan struct{}, g.client.target.Connections)
-	sendWhileDue := func(intendedStart time.Time) {
-		for isDue := true; isDue && ctx.Err() == nil; intendedStart, isDue = starts.takeDue() {
-			sendOne(intendedStart)
+	sendWhileDue := func(next arrival) {
+		for isDue := true; isDue && ctx.Err() == nil; next, isDue = starts.takeDue() {
+			sendOne(next)
 		}
 		<-slots
 	}
@@ -185,16 +138,16 @@ func (g *Generator) runOpenLoop(ctx context.Context, load Load, sendOne func(tim
 			continue
 		}
 		<-slots
-		if sleepUntil(ctx, next); next.Equal(end) {
+		if sleepUntil(ctx, next.intendedStart); next.intendedStart.Equal(end) {
 			break
 		}
 	}
 	for range cap(slots) {
 		slots <- struct{}{}
 	}
-	for second, count := range starts.droppedCounts {
+	for dropped, count := range starts.droppedCounts {
 		for range count {
-			samples.recordDrop(g.workload.operations.selectValue(rand.Float64()), second)
+			samples.recordDrop(dropped.operation, dropped.second)
 		}
 	}
 }

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/dustin/go-humanize"
 )
 
 // Operation is a kind of S3 request.
@@ -44,8 +42,6 @@ const (
 	DefaultSizes = "1KiB-4KiB:50,4KiB-8KiB:45,8KiB-32KiB:5"
 )
 
-const maxObjectSize = 5 << 30
-
 // Workload describes the objects and the requests. Mix, Keys and Sizes are weighted lists of the
 // form "value:weight,value:weight"; a missing weight is 1.
 type Workload struct {
@@ -54,7 +50,8 @@ type Workload struct {
 	// Keys lists key distributions: zipf, newest, uniform, library and viral. Only newest and library, which is
 	// uniform, also select the uploads of the run.
 	Keys string `json:"keys"`
-	// Sizes lists sizes, such as "4KiB", and ranges of sizes, such as "1MiB-3MiB".
+	// Sizes lists sizes, such as "4KiB", ranges of sizes, such as "1MiB-3MiB", and lognormal distributions, such as
+	// "2MB~0.5": a median, and the standard deviation of the size's natural logarithm.
 	Sizes string `json:"sizes"`
 	// Renditions stores each photo once for each entry of Sizes. The weights then apply to reads.
 	Renditions bool `json:"renditions,omitempty"`
@@ -62,12 +59,14 @@ type Workload struct {
 	Photos int `json:"photos"`
 	// Skew is the exponent of the zipf and newest distributions.
 	Skew float64 `json:"skew"`
+	// Bursts lists periods in which an open loop multiplies a rate. See parseBursts.
+	Bursts string `json:"bursts,omitempty"`
+	// Variation is the standard deviation of the logarithm of each operation's rate, which an open loop draws again
+	// in each second. The mean rates stay the same.
+	Variation float64 `json:"variation,omitempty"`
 	// Seed, Photos, Sizes and Renditions determine the keys and bytes of the preloaded objects.
 	Seed uint64 `json:"seed"`
 }
-
-// sizeRange is an inclusive range of object sizes in bytes.
-type sizeRange struct{ minimum, maximum int64 }
 
 // parsedWorkload is a validated Workload.
 type parsedWorkload struct {
@@ -75,6 +74,7 @@ type parsedWorkload struct {
 	operations    weightedList[Operation]
 	distributions weightedList[keyDistribution]
 	sizeRanges    weightedList[sizeRange]
+	bursts        []burst
 }
 
 func parseWorkload(workload Workload) (*parsedWorkload, error) {
@@ -84,13 +84,20 @@ func parseWorkload(workload Workload) (*parsedWorkload, error) {
 	if !(workload.Skew >= 0 && workload.Skew <= 10) {
 		return nil, fmt.Errorf("skew is %g, and must be from 0 to 10", workload.Skew)
 	}
-	operations, mixErr := parseWeightedList("mix", workload.Mix, newEnumParser(
-		OperationGet, OperationRange, OperationHead, OperationPut, OperationDelete, OperationList))
+	if !(workload.Variation >= 0 && workload.Variation <= maxVariation) {
+		return nil, fmt.Errorf("variation is %g, and must be from 0 to %d", workload.Variation, maxVariation)
+	}
+	operations, mixErr := parseWeightedList("mix", workload.Mix, parseOperation)
 	distributions, keysErr := parseWeightedList("keys", workload.Keys, newEnumParser(
 		keysZipf, keysNewest, keysUniform, keysLibrary, keysViral))
-	sizeRanges, sizesErr := parseWeightedList("sizes", workload.Sizes, parseSizeRange)
-	return &parsedWorkload{workload, operations, distributions, sizeRanges}, errors.Join(mixErr, keysErr, sizesErr)
+	sizeRanges, sizesErr := parseWeightedList("sizes", workload.Sizes, parseSizeDistribution)
+	bursts, burstsErr := parseBursts(workload.Bursts)
+	return &parsedWorkload{workload, operations, distributions, sizeRanges, bursts},
+		errors.Join(mixErr, keysErr, sizesErr, burstsErr)
 }
+
+var parseOperation = newEnumParser(
+	OperationGet, OperationRange, OperationHead, OperationPut, OperationDelete, OperationList)
 
 func newEnumParser[T ~string](values ...T) func(string) (T, error) {
 	return func(text string) (T, error) {
@@ -101,20 +108,6 @@ func newEnumParser[T ~string](values ...T) func(string) (T, error) {
 	}
 }
 
-func parseSizeRange(text string) (sizeRange, error) {
-	minimumText, maximumText, isRange := strings.Cut(text, "-")
-	if !isRange {
-		maximumText = minimumText
-	}
-	minimum, minimumErr := humanize.ParseBytes(minimumText)
-	maximum, maximumErr := humanize.ParseBytes(maximumText)
-	if minimumErr != nil || maximumErr != nil || minimum > maximum || maximum > maxObjectSize {
-		return sizeRange{}, fmt.Errorf("%q is not a size such as 4KiB or a range such as 1MiB-3MiB, of at most 5GiB",
-			text)
-	}
-	return sizeRange{int64(minimum), int64(maximum)}, nil
-}
-
 // weightedList is a discrete probability distribution. Its shares add up to 1.
 type weightedList[T comparable] struct {
 	values []T
@@ -123,7 +116,6 @@ type weightedList[T comparable] struct {
 
 func parseWeightedList[T comparable](name, text string, parseValue func(string) (T, error)) (weightedList[T], error) {
 	var list weightedList[T]
-	total := 0.0
 	for entry := range strings.SplitSeq(text, ",") {
 		valueText, weightText, hasWeight := strings.Cut(entry, ":")
 		if !hasWeight {
@@ -138,12 +130,20 @@ func parseWeightedList[T comparable](name, text string, parseValue func(string) 
 			return list, fmt.Errorf("%s: the weight in %q is not a positive number of at most 1e9", name, entry)
 		}
 		list.values, list.shares = append(list.values, value), append(list.shares, weight)
-		total += weight
 	}
-	for index := range list.shares {
-		list.shares[index] /= total
-	}
+	list.normalize()
 	return list, nil
+}
+
+// normalize makes the shares add up to 1, and returns their former sum.
+func (l weightedList[T]) normalize() (total float64) {
+	for _, share := range l.shares {
+		total += share
+	}
+	for index := range l.shares {
+		l.shares[index] /= total
+	}
+	return total
 }
 
 // selectIndex maps a uniform sample in [0, 1) to an index of the list.

@@ -17,6 +17,10 @@ func TestInvalidWorkloadNamesTheCause(t *testing.T) {
 		`keys: the weight in "zipf:-1"`:   func(w *Workload) { w.Keys = "zipf:-1" },
 		`sizes: "8KiB-4KiB" is not a siz`: func(w *Workload) { w.Sizes = "8KiB-4KiB" },
 		`sizes: "6GiB" is not a size`:     func(w *Workload) { w.Sizes = "6GiB" },
+		`sizes: "2GB~1" is not a median`:  func(w *Workload) { w.Sizes = "2GB~1" },
+		`bursts: "put:5" does not have`:   func(w *Workload) { w.Bursts = "put:5" },
+		`bursts: "500ms" in`:              func(w *Workload) { w.Bursts = "put:5@500ms+1s" },
+		"variation is 3":                  func(w *Workload) { w.Variation = 3 },
 		"photos is 0":                     func(w *Workload) { w.Photos = 0 },
 		"skew is -1":                      func(w *Workload) { w.Skew = -1 },
 	} {
