@@ -48,36 +48,26 @@ type CopyRange struct {
 type Redundancy struct {
 	// CopyCount is the number of verified copies on nodes that are up, and at most N.
 	CopyCount int
-	// RackCount and HostCount are the numbers of failure domains that contain those copies.
-	RackCount, HostCount int
+	// DomainCounts are the numbers of failure domains that contain those copies, and at most N.
+	DomainCounts DomainCounts
+}
+
+// NewFullRedundancy returns the redundancy of copyCount copies that share no failure domain.
+func NewFullRedundancy(copyCount int) Redundancy {
+	return Redundancy{CopyCount: copyCount, DomainCounts: DomainCounts{copyCount, copyCount, copyCount, copyCount}}
+}
+
+// LowerTo lowers each count to that of other.
+func (r *Redundancy) LowerTo(other Redundancy) {
+	r.CopyCount = min(r.CopyCount, other.CopyCount)
+	for level, count := range other.DomainCounts {
+		r.DomainCounts[level] = min(r.DomainCounts[level], count)
+	}
 }
 
 // MeasureRedundancy returns the partition's verified redundancy. The nodes in excluded count as down.
 func (m *Map) MeasureRedundancy(partition *Partition, excluded ...model.NodeID) Redundancy {
-	lowest := Redundancy{CopyCount: m.GetReplicaCount(), RackCount: m.GetReplicaCount(), HostCount: m.GetReplicaCount()}
-	if len(partition.Owners) == 0 {
-		return lowest // The partition has never taken a write, so no blob lacks a copy.
-	}
-	ranges := make([]CopyRange, 0, 2*MaxReplicaCount)
-	for _, owner := range partition.Owners {
-		ranges = append(ranges, m.getOwnerRange(owner))
-	}
-	ranges = slices.DeleteFunc(append(ranges, partition.RetainedRanges...), func(candidate CopyRange) bool {
-		node := m.GetNode(candidate.Node)
-		return node.Health.IsDown || node.Incarnation != candidate.Incarnation || slices.Contains(excluded, node.ID)
-	})
-	measureEpoch := func(epoch model.Epoch) {
-		measured := m.measureRedundancyAt(ranges, epoch)
-		lowest.CopyCount = min(lowest.CopyCount, measured.CopyCount)
-		lowest.RackCount = min(lowest.RackCount, measured.RackCount)
-		lowest.HostCount = min(lowest.HostCount, measured.HostCount)
-	}
-	// Coverage falls only where a range ends.
-	measureEpoch(0)
-	for _, retained := range partition.RetainedRanges {
-		measureEpoch(retained.Until)
-	}
-	return lowest
+	return m.measureRedundancy(partition, excluded, m.GetDomainPath)
 }
 
 // CountVerifiedCopies returns the CopyCount of a partition with owners, for a caller that has no map.
@@ -91,27 +81,44 @@ func CountVerifiedCopies(partition *Partition, holders []*Node) int {
 	for _, holder := range holders {
 		partial.nodes[holder.ID-1] = holder
 	}
-	return partial.MeasureRedundancy(partition).CopyCount
+	return partial.measureRedundancy(partition, nil, getUnlabelledPath).CopyCount
+}
+
+func getUnlabelledPath(node model.NodeID) DomainPath { return DomainPath{LevelNode: DomainID(node)} }
+
+func (m *Map) measureRedundancy(
+	partition *Partition, excluded []model.NodeID, getPath func(model.NodeID) DomainPath,
+) Redundancy {
+	lowest := NewFullRedundancy(m.GetReplicaCount())
+	if len(partition.Owners) == 0 {
+		return lowest // The partition has never taken a write, so no blob lacks a copy.
+	}
+	ranges := make([]CopyRange, 0, 2*MaxReplicaCount)
+	for _, owner := range partition.Owners {
+		ranges = append(ranges, m.getOwnerRange(owner))
+	}
+	ranges = slices.DeleteFunc(append(ranges, partition.RetainedRanges...), func(candidate CopyRange) bool {
+		node := m.GetNode(candidate.Node)
+		return node.Health.IsDown || node.Incarnation != candidate.Incarnation || slices.Contains(excluded, node.ID)
+	})
+	// Coverage falls only where a range ends.
+	lowest.LowerTo(measureRedundancyAt(ranges, 0, getPath))
+	for _, retained := range partition.RetainedRanges {
+		lowest.LowerTo(measureRedundancyAt(ranges, retained.Until, getPath))
+	}
+	return lowest
 }
 
 // measureRedundancyAt returns the redundancy of the blobs that were committed at epoch.
-func (m *Map) measureRedundancyAt(ranges []CopyRange, epoch model.Epoch) (measured Redundancy) {
-	holders := make([]*Node, 0, 2*MaxReplicaCount)
+func measureRedundancyAt(ranges []CopyRange, epoch model.Epoch, getPath func(model.NodeID) DomainPath) Redundancy {
+	paths := make([]DomainPath, 0, 2*MaxReplicaCount)
 	for _, candidate := range ranges {
-		node := m.GetNode(candidate.Node)
-		if epoch < candidate.From || epoch >= candidate.Until || slices.Contains(holders, node) {
-			continue
+		if epoch >= candidate.From && epoch < candidate.Until {
+			paths = append(paths, getPath(candidate.Node))
 		}
-		measured.CopyCount++
-		if !slices.ContainsFunc(holders, func(other *Node) bool { return isSameHost(node, other) }) {
-			measured.HostCount++
-		}
-		if !slices.ContainsFunc(holders, func(other *Node) bool { return isSameRack(node, other) }) {
-			measured.RackCount++
-		}
-		holders = append(holders, node)
 	}
-	return measured
+	counts := CountDomains(paths)
+	return Redundancy{CopyCount: counts[LevelNode], DomainCounts: counts}
 }
 
 func (m *Map) getOwnerRange(owner Owner) CopyRange {

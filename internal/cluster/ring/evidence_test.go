@@ -95,7 +95,7 @@ func TestRedundancyNeverExceedsTheRealCopies(t *testing.T) {
 					}
 				}
 				require.LessOrEqual(t, measured.CopyCount, copyCount, "seed %d", seed)
-				require.LessOrEqual(t, measured.RackCount, len(racks), "seed %d", seed)
+				require.LessOrEqual(t, measured.DomainCounts[ring.LevelRack], len(racks), "seed %d", seed)
 			}
 		}
 	}

@@ -29,8 +29,9 @@ type chunk struct {
 type Map struct {
 	header Header
 	// nodes[id-1] is the node with that ID.
-	nodes  []*Node
-	chunks []*chunk
+	nodes   []*Node
+	chunks  []*chunk
+	domains *domainCache
 }
 
 // NewMap returns the map of a new cluster, at epoch 1 and without nodes.
@@ -47,7 +48,9 @@ func NewMap(partitionCount, replicaCount int) (*Map, error) {
 	for index := range partitions {
 		partitions[index] = &Partition{ID: model.PartitionID(index)}
 	}
-	created := &Map{header: Header{Epoch: 1, PartitionCount: partitionCount, ReplicaCount: replicaCount}}
+	created := &Map{
+		header: Header{Epoch: 1, PartitionCount: partitionCount, ReplicaCount: replicaCount}, domains: &domainCache{},
+	}
 	for group := range slices.Chunk(partitions, chunkSize) {
 		created.chunks = append(created.chunks, &chunk{partitions: group})
 	}
@@ -164,7 +167,7 @@ type mapBuilder struct {
 }
 
 func newMapBuilder(base *Map, epoch model.Epoch) *mapBuilder {
-	next := &Map{header: base.header, nodes: base.nodes, chunks: slices.Clone(base.chunks)}
+	next := &Map{header: base.header, nodes: base.nodes, chunks: slices.Clone(base.chunks), domains: base.domains}
 	next.header.Epoch = epoch
 	return &mapBuilder{Map: next, base: base}
 }
@@ -172,7 +175,7 @@ func newMapBuilder(base *Map, epoch model.Epoch) *mapBuilder {
 // putNode stores a record whose ID is at most MaxNodeID()+1.
 func (b *mapBuilder) putNode(node *Node) {
 	if !b.hasCopiedNodes {
-		b.nodes, b.hasCopiedNodes = slices.Clone(b.nodes), true
+		b.nodes, b.domains, b.hasCopiedNodes = slices.Clone(b.nodes), &domainCache{}, true
 	}
 	if node.ID > b.GetMaxNodeID() {
 		b.nodes = append(b.nodes, nil)

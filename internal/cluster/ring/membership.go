@@ -72,20 +72,28 @@ func (b *mapBuilder) registerNodes(change *Change) {
 
 func (b *mapBuilder) registerNode(registration Registration, isFull bool) {
 	node := b.FindNodeByDisk(registration.Disk)
+	isJoining := node == nil || node.State == NodeReplaced
+	hasNewName := node != nil && node.Name != registration.Name
 	if node == nil {
-		node = &Node{Registration: registration, ID: b.GetMaxNodeID() + 1}
+		node = &Node{Registration: Registration{Weight: registration.Weight}, ID: b.GetMaxNodeID() + 1}
 		node.WasRetiring = b.takeRetirement(registration.Disk)
 	} else if node.StartID == registration.StartID && node.State != NodeReplaced {
+		// A process that started before format 5 states its zone again.
+		if registration.Zone != "" && registration.Zone != node.Zone && b.environment.Format >= model.Format5 {
+			b.setZone(b.editNode(node), registration.Zone)
+		}
 		return
 	}
 	if other := b.FindNodeByName(registration.Name); other != nil && other.ID != node.ID {
-		other = b.editNode(other)
-		other.WasRetiring = other.State != NodeActive && b.environment.Format >= model.Format4
-		other.State, other.Health = NodeReplaced, Health{IsDown: true, IsDead: true}
+		b.takeName(b.editNode(other), hasNewName)
 	}
 	node = b.editNode(node)
-	registration.Weight = node.Weight
+	b.setZone(node, registration.Zone)
+	registration.Weight, registration.Zone = node.Weight, node.Zone
 	node.Registration = registration
+	if isJoining {
+		b.requireZone(node)
+	}
 	if node.Incarnation > 0 {
 		node.Health = node.Health.RecordReturn(b.environment.Format)
 	}
@@ -96,6 +104,17 @@ func (b *mapBuilder) registerNode(registration Registration, isFull bool) {
 	} else if node.State == NodeReplaced {
 		node.State = NodeActive
 	}
+}
+
+// takeName frees the name of a node that editNode returned. A new disk under that name has replaced the node's disk.
+// A known disk that had another name shows only that the mount points have changed, so the node is expected back.
+func (b *mapBuilder) takeName(node *Node, isTakenByRenamedDisk bool) {
+	if isTakenByRenamedDisk && b.environment.Format >= model.Format5 {
+		node.Name = node.FormatAlternativeName()
+		return
+	}
+	node.WasRetiring = node.State != NodeActive && b.environment.Format >= model.Format4
+	node.State, node.Health = NodeReplaced, Health{IsDown: true, IsDead: true}
 }
 
 // takeRetirement reports whether a tombstone records the retirement of disk, and removes that record.
@@ -156,7 +175,9 @@ func (b *mapBuilder) retireNode(node *Node) error {
 
 func (b *mapBuilder) cancelRetirement(node *Node) error {
 	if node.State == NodeRetiring || node.State == NodeRetired {
-		b.editNode(node).State = NodeActive
+		node = b.editNode(node)
+		node.State = NodeActive
+		b.requireZone(node)
 	}
 	return nil
 }

@@ -45,6 +45,8 @@ type Registration struct {
 	// Weight is the node's relative share, by default its capacity in GiB. Only the first
 	// registration of a disk sets it; later Change.SetWeight does.
 	Weight uint32 `cbor:"7,keyasint,omitempty"`
+	// Zone is never stored before format 5. If it is empty, the node keeps the zone that it has.
+	Zone string `cbor:"640,keyasint,omitempty"`
 }
 
 // Health is the controller's verdict on a node.
@@ -101,6 +103,10 @@ type Node struct {
 	// WasRemovedBeforeBackup means that the node was retired or replaced in the last backup that was restored. It is
 	// never set before format 4.
 	WasRemovedBeforeBackup bool `cbor:"16,keyasint,omitempty"`
+	// NeedsZone means that the node joined without a zone while zones were in effect. It gets no share.
+	NeedsZone bool `cbor:"641,keyasint,omitempty"`
+	// RackBeforeZones is the rack label that the node had when it got its first zone, or nil if it joined with one.
+	RackBeforeZones *string `cbor:"642,keyasint,omitempty"`
 }
 
 // CanStore reports whether a write to the node is expected to succeed.
@@ -110,7 +116,7 @@ func (n *Node) CanStore() bool { return !n.Health.IsDown && !n.Health.IsFull }
 func (n *Node) IsRunning() bool { return !n.Health.IsDown || n.Health.HasFailedDisk }
 
 // IsMember reports whether the node keeps a share of the ring, even if it is briefly down.
-func (n *Node) IsMember() bool { return n.State == NodeActive && !n.Health.IsDead }
+func (n *Node) IsMember() bool { return n.State == NodeActive && !n.Health.IsDead && !n.NeedsZone }
 
 // NeedsRepair reports whether the node has failed and is not expected back.
 func (n *Node) NeedsRepair() bool { return n.Health.IsDead || (n.Health.IsDown && !n.IsMember()) }
@@ -147,9 +153,9 @@ func (r *Registration) validate() error {
 			"registration of data node %q needs a disk ID, a start ID, a name and an address",
 			r.Name)
 	}
-	if size := max(len(r.Name), len(r.Address), len(r.Host), len(r.Rack)); size > maxLabelSize {
+	if size := max(len(r.Name), len(r.Address), len(r.Host), len(r.Rack), len(r.Zone)); size > maxLabelSize {
 		return model.Errorf(model.CodeInvalidArgument,
-			"a data node's name, address, host or rack has %d bytes; the limit is %d",
+			"a data node's name, address, host, rack or zone has %d bytes; the limit is %d",
 			size, maxLabelSize)
 	}
 	return validateWeight(r.Weight)

@@ -146,6 +146,10 @@ func (c *Controller) refreshSummary(now time.Time, view View) {
 		return
 	}
 	members := planner.ListMembers(placementMap)
+	isEqualForPlanning := func(node, previous *ring.Node) bool {
+		return node.ID == previous.ID && node.Weight == previous.Weight &&
+			placementMap.GetDomainPath(node.ID) == c.summary.placementMap.GetDomainPath(node.ID)
+	}
 	if !slices.EqualFunc(members, c.members, isEqualForPlanning) {
 		c.postponeRebalancing(now, placementMap)
 		c.isPlanStale = true
@@ -178,8 +182,4 @@ func (c *Controller) postponeRebalancing(now time.Time, placementMap *ring.Map) 
 		c.joinedAt = now
 	}
 	c.rebalanceAt = now.Add(delay)
-}
-
-func isEqualForPlanning(a, b *ring.Node) bool {
-	return a.ID == b.ID && a.Weight == b.Weight && a.Host == b.Host && a.Rack == b.Rack
 }

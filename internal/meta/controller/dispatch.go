@@ -223,7 +223,7 @@ func (d *dispatcher) countOverlaps(claims []ring.Claim) int {
 	count := 0
 	for position, claim := range claims {
 		for _, other := range claims[:position] {
-			count += ring.CountSharedDomains(d.placementMap.GetNode(claim.Node), d.placementMap.GetNode(other.Node))
+			count += d.placementMap.GetDomainPath(claim.Node).CountSharedLevels(d.placementMap.GetDomainPath(other.Node))
 		}
 	}
 	return count

@@ -105,8 +105,7 @@ func summarizePlacement(placementMap *ring.Map, plan *planner.Plan) *placementSu
 		nodes:        make([]nodeCounts, placementMap.GetMaxNodeID()+1),
 		byCopyCount:  make([]int, placementMap.GetReplicaCount()+1),
 	}
-	replicaCount := placementMap.GetReplicaCount()
-	s.lowest = ring.Redundancy{CopyCount: replicaCount, RackCount: replicaCount, HostCount: replicaCount}
+	s.lowest = ring.NewFullRedundancy(placementMap.GetReplicaCount())
 	for partition := range placementMap.Partitions() {
 		redundancy := placementMap.MeasureRedundancy(partition)
 		s.recordRedundancy(partition, redundancy)
@@ -127,9 +126,7 @@ func summarizePlacement(placementMap *ring.Map, plan *planner.Plan) *placementSu
 // recordRedundancy counts a partition by its copies and by their spread.
 func (s *placementSummary) recordRedundancy(partition *ring.Partition, redundancy ring.Redundancy) {
 	s.byCopyCount[redundancy.CopyCount]++
-	s.lowest.CopyCount = min(s.lowest.CopyCount, redundancy.CopyCount)
-	s.lowest.RackCount = min(s.lowest.RackCount, redundancy.RackCount)
-	s.lowest.HostCount = min(s.lowest.HostCount, redundancy.HostCount)
+	s.lowest.LowerTo(redundancy)
 	if redundancy.CopyCount == 0 {
 		s.unavailable = append(s.unavailable, partition.ID)
 		for _, id := range partition.ListHolders() {
@@ -139,8 +136,11 @@ func (s *placementSummary) recordRedundancy(partition *ring.Partition, redundanc
 	if s.plan == nil || redundancy.CopyCount < s.placementMap.GetReplicaCount() {
 		return
 	}
-	if redundancy.RackCount < s.plan.MinRackCount || redundancy.HostCount < s.plan.MinHostCount {
-		s.underSpreadCount++
+	for level, count := range redundancy.DomainCounts {
+		if count < s.plan.MinDomainCounts[level] {
+			s.underSpreadCount++
+			return
+		}
 	}
 }
 

@@ -28,8 +28,8 @@ func measureSpace(placementMap *ring.Map, fleet fleetReport) (space statusapi.Sp
 	if len(members) < placementMap.GetReplicaCount() {
 		return space
 	}
-	space.UsableBytes = planner.ComputeUsableBytes(members, placementMap.GetReplicaCount(), getCapacityBytes)
-	space.FreeBytes = planner.ComputeUsableBytes(members, placementMap.GetReplicaCount(), getFreeBytes)
+	space.UsableBytes = planner.ComputeUsableBytes(placementMap, members, getCapacityBytes)
+	space.FreeBytes = planner.ComputeUsableBytes(placementMap, members, getFreeBytes)
 	for _, node := range members {
 		space.UnusableBytes += getCapacityBytes(node)
 	}

@@ -23,8 +23,9 @@ func (s *placementSummary) describeSpread(status *statusapi.Status, usage planne
 	}
 	meanVnodeBytes := float64(balance.TotalBytes) / float64(s.placementMap.GetPartitionCount())
 	spread := &status.Spread
-	spread.FailureDomain, spread.FailureDomainCount = s.plan.FailureDomain, s.plan.FailureDomainCount
-	spread.VerifiedDomainCount, spread.ExpectedDomainCount = s.countDomainsPerPartition()
+	level := s.plan.FailureDomain
+	spread.FailureDomain, spread.FailureDomainCount = level.String(), s.plan.FailureDomainCount
+	spread.VerifiedDomainCount, spread.ExpectedDomainCount = s.lowest.DomainCounts[level], s.plan.MinDomainCounts[level]
 	for index := range status.DataNodes {
 		node := &status.DataNodes[index]
 		node.AssignedBytes, node.ShareBytes = assignedBytes[node.ID], int64(node.TargetVnodes*meanVnodeBytes)
@@ -56,16 +57,4 @@ func (s *placementSummary) describeSpread(status *statusapi.Status, usage planne
 	default:
 		spread.Correction = statusapi.CorrectionSteering
 	}
-}
-
-// countDomainsPerPartition returns the fewest units of the plan's FailureDomain in which a partition
-// has verified copies, and the number that the plan gives it.
-func (s *placementSummary) countDomainsPerPartition() (verifiedCount, expectedCount int) {
-	switch s.plan.FailureDomain {
-	case "rack":
-		return s.lowest.RackCount, s.plan.MinRackCount
-	case "host":
-		return s.lowest.HostCount, s.plan.MinHostCount
-	}
-	return s.lowest.CopyCount, s.placementMap.GetReplicaCount()
 }

@@ -49,13 +49,13 @@ func (o *ownerSelector) selectOwner(claims []ring.Claim, position int, isExclude
 		if isClaimed || isExcluded(candidate) {
 			continue
 		}
-		penalty := 0
+		penalty, path := 0, o.placementMap.GetDomainPath(candidate.ID)
 		if !candidate.IsMember() {
-			penalty = 2 * ring.MaxReplicaCount
+			penalty = int(ring.LevelCount) * ring.MaxReplicaCount
 		}
 		for index, claim := range claims {
 			if index != position {
-				penalty += ring.CountSharedDomains(candidate, o.placementMap.GetNode(claim.Node))
+				penalty += path.CountSharedLevels(o.placementMap.GetDomainPath(claim.Node))
 			}
 		}
 		if best == nil || penalty < bestPenalty || (penalty == bestPenalty && load < bestLoad) {

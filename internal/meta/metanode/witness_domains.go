@@ -25,12 +25,11 @@ func newWitnessDomains(placementMap *ring.Map, isUp func(*ring.Node) bool) witne
 			domains.upNodes[node.Address], nodes = node, append(nodes, node)
 		}
 	}
-	for _, isSameDomain := range []func(a, b *ring.Node) bool{
-		func(a, b *ring.Node) bool { return a.GetRackKey() == b.GetRackKey() },
-		func(a, b *ring.Node) bool { return a.GetHostKey() == b.GetHostKey() },
-		func(a, b *ring.Node) bool { return a.ID == b.ID },
-	} {
-		if domains.isSameDomain = isSameDomain; domains.spansDomains(nodes) {
+	for level := range ring.LevelCount {
+		domains.isSameDomain = func(a, b *ring.Node) bool {
+			return placementMap.GetDomainPath(a.ID)[level] == placementMap.GetDomainPath(b.ID)[level]
+		}
+		if domains.spansDomains(nodes) {
 			break
 		}
 	}

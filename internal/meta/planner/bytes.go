@@ -231,10 +231,7 @@ func (b *byteBalancer) moveOneSlot(index int32) bool {
 
 // getDomain returns equal values for members that may take the same slots of a donor.
 func (b *byteBalancer) getDomain(index int32) int {
-	if b.rackLimit == 1 {
-		return b.members[index].rack
-	}
-	return int(index)
+	return int(b.members[index].domains[b.getSeparatingLevel()])
 }
 
 // isBlocked reports whether the receiver can take none of the donor's slots.

@@ -96,7 +96,8 @@ func TestRandomClustersReachEvenBytes(t *testing.T) {
 			for index := range registrations {
 				node := &registrations[index]
 				node.Rack, node.Weight = fmt.Sprint("rack-", random.IntN(rackCount)), uint32(1+random.IntN(5))
-				node.Host = fmt.Sprint(node.Rack, "-host-", random.IntN(4))
+				node.Zone = fmt.Sprint("zone-", index%int(1+seed%4))
+				node.Host = fmt.Sprint(node.Zone, node.Rack, "-host-", random.IntN(4))
 			}
 			placementMap, _ := executePlan(t, ringtest.NewMap(t, 8192, replicaCount, registrations[:nodeCount]))
 			usage, emptyFraction := drawUsage(random, 8192, random.Float64()), 0.5*float64(random.IntN(2))
@@ -118,8 +119,10 @@ func TestRandomClustersReachEvenBytes(t *testing.T) {
 				plan := planner.ComputePlan(placementMap, usage)
 				for partition := range placementMap.Partitions() {
 					redundancy := placementMap.MeasureRedundancy(partition)
-					require.True(t, redundancy.CopyCount == replicaCount &&
-						redundancy.RackCount >= plan.MinRackCount && redundancy.HostCount >= plan.MinHostCount)
+					require.Equal(t, replicaCount, redundancy.CopyCount)
+					for level, count := range redundancy.DomainCounts {
+						require.GreaterOrEqual(t, count, plan.MinDomainCounts[level])
+					}
 				}
 			}
 		})

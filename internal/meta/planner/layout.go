@@ -92,22 +92,21 @@ func (l *layout) setOwner(slot int, index int32) {
 
 // isAllowed reports whether the member may take the slot, given the partition's other owners.
 func (l *layout) isAllowed(slot int, index int32) bool {
-	candidate := &l.members[index]
+	candidate := &l.members[index].domains
 	first := slot - slot%l.replicaCount
-	rackOwners, hostOwners := 0, 0
+	ownerCounts := [ring.LevelCount]int{}
 	for position, other := range l.slots[first : first+l.replicaCount] {
-		if first+position == slot || other == vacant || l.members[other].rack != candidate.rack {
+		if first+position == slot || other == vacant {
 			continue
 		}
-		if other == index {
-			return false
-		}
-		rackOwners++
-		if l.members[other].host == candidate.host {
-			hostOwners++
+		domains := &l.members[other].domains
+		for level := 0; level < len(domains) && domains[level] == candidate[level]; level++ {
+			if ownerCounts[level]++; ownerCounts[level] >= l.ownerLimits[level] {
+				return false
+			}
 		}
 	}
-	return rackOwners < l.rackLimit && hostOwners < l.hostLimit
+	return true
 }
 
 // removeConflicts vacates slots of one partition, fullest owner first, until it respects the limits.

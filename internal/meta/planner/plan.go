@@ -32,12 +32,12 @@ type Plan struct {
 	// there were too few blobs.
 	residuals  []float64
 	totalBytes int64
-	// FailureDomain is the largest unit, "rack", "host" or "node", of which a partition's owners
-	// occupy more than one. FailureDomainCount is the number of those units.
-	FailureDomain      string
+	// FailureDomain is the widest level at which a partition's owners occupy more than one domain, or the node.
+	// FailureDomainCount is the number of the members' domains at that level.
+	FailureDomain      ring.Level
 	FailureDomainCount int
-	// MinRackCount and MinHostCount are the fewest racks and hosts that a partition's owners occupy.
-	MinRackCount, MinHostCount int
+	// MinDomainCounts are the fewest domains that a partition's owners occupy.
+	MinDomainCounts ring.DomainCounts
 }
 
 // GetOwners returns the intended owners of a partition.
@@ -74,8 +74,7 @@ func ComputePlan(placementMap *ring.Map, usage Usage) *Plan {
 	if len(nodes) < placementMap.GetReplicaCount() {
 		return nil
 	}
-	builder := newLayout(placementMap,
-		newTopology(nodes, placementMap.GetPartitionCount(), placementMap.GetReplicaCount()))
+	builder := newLayout(placementMap, newTopology(placementMap, nodes))
 	plan := &Plan{
 		replicaCount: placementMap.GetReplicaCount(),
 		owners:       make([]model.NodeID, len(builder.slots)),
@@ -93,19 +92,24 @@ func ComputePlan(placementMap *ring.Map, usage Usage) *Plan {
 	for _, planned := range builder.members {
 		plan.targets[planned.node.ID] = planned.target
 	}
-	plan.MinRackCount = (plan.replicaCount + builder.rackLimit - 1) / builder.rackLimit
-	plan.MinHostCount = (plan.replicaCount + builder.hostLimit - 1) / builder.hostLimit
-	if builder.isSingleHost {
-		plan.MinHostCount = 1
-	}
-	hasRacks := slices.ContainsFunc(nodes, func(node *ring.Node) bool { return node.Rack != "" })
-	switch {
-	case hasRacks && builder.rackCount > 1:
-		plan.FailureDomain, plan.FailureDomainCount = "rack", builder.rackCount
-	case builder.hostCount > 1:
-		plan.FailureDomain, plan.FailureDomainCount = "host", builder.hostCount
-	default:
-		plan.FailureDomain, plan.FailureDomainCount = "node", len(nodes)
-	}
+	plan.describeDomains(nodes)
 	return plan
+}
+
+// describeDomains sets FailureDomain, FailureDomainCount and MinDomainCounts.
+func (p *Plan) describeDomains(nodes []*ring.Node) {
+	for level, limit := range p.topology.ownerLimits {
+		p.MinDomainCounts[level] = (p.replicaCount + limit - 1) / limit
+	}
+	if p.topology.isSingleHost {
+		p.MinDomainCounts[ring.LevelHost] = 1
+	}
+	// Without labels each host is a rack of its own, and the operator knows it as a host.
+	hasRacks := slices.ContainsFunc(nodes, func(node *ring.Node) bool { return node.Rack != "" })
+	for level := range ring.LevelCount {
+		p.FailureDomain, p.FailureDomainCount = level, p.topology.domainCounts[level]
+		if p.FailureDomainCount > 1 && (level != ring.LevelRack || hasRacks) {
+			return
+		}
+	}
 }

@@ -7,15 +7,17 @@ import (
 	"photostore/internal/cluster/ring"
 )
 
-// member is a node that takes part in a plan. rack and host are indexes of failure domains.
+// member is a node that takes part in a plan.
 type member struct {
-	node       *ring.Node
-	rack, host int
+	node *ring.Node
+	// domains holds the index of the member's domain among those of each level. Unlike a ring.DomainPath it is a
+	// path in a tree: members that share a domain share all wider ones.
+	domains [ring.LevelCount]int32
 	// target is the member's ideal vnode count.
 	target float64
 }
 
-// domain is a rack, a host or a single member in the tree of failure domains.
+// domain is a zone, a rack, a host or a single member in the tree of failure domains.
 type domain struct {
 	children []*domain
 	// memberIndex is set in a leaf, which has no children.
@@ -25,88 +27,90 @@ type domain struct {
 	ownerLimit int
 }
 
-// topology arranges the members into racks and hosts. A host without a rack label is a rack of its
-// own. rackLimit and hostLimit are 1 where N such domains exist, and otherwise the smallest number
-// of owners per domain with which a partition still has N owners.
+// topology arranges the members into a tree of failure domains.
 type topology struct {
-	root                 *domain
-	members              []member
-	rackLimit, hostLimit int
-	rackCount, hostCount int
+	root    *domain
+	members []member
+	// ownerLimits holds for each level the most owners of a partition in one domain. That is 1 where N domains
+	// exist, and otherwise the smallest number with which a partition still has N owners.
+	ownerLimits  [ring.LevelCount]int
+	domainCounts ring.DomainCounts
 	// isSingleHost means that all members are on one host. Its copies cannot be separated by host.
 	isSingleHost bool
 }
 
-// assignRacks gives each host the first rack label among its nodes, so that a host is one domain even if
-// its nodes differ in that label.
-func assignRacks(nodes []*ring.Node) map[ring.DomainKey]ring.DomainKey {
-	racksByHost := map[ring.DomainKey]ring.DomainKey{}
-	for _, node := range slices.Backward(nodes) {
-		if _, exists := racksByHost[node.GetHostKey()]; !exists || node.Rack != "" {
-			racksByHost[node.GetHostKey()] = node.GetRackKey()
+// resolveHostConflicts moves the nodes of each host into the zone and rack of its first node, so that a host is
+// one domain even if its nodes differ in those labels. It returns paths instead if equal host names are probably
+// separate machines: if most names have such a conflict, or if the owners would be in fewer zones or racks.
+func resolveHostConflicts(paths []ring.DomainPath, replicaCount int) []ring.DomainPath {
+	resolved := slices.Clone(paths)
+	firstPaths, conflictingHosts := map[ring.DomainID]ring.DomainPath{}, map[ring.DomainID]bool{}
+	for index, path := range paths {
+		host := path[ring.LevelHost]
+		if first, exists := firstPaths[host]; !exists {
+			firstPaths[host] = path
+		} else if first[ring.LevelRack] != path[ring.LevelRack] {
+			copy(resolved[index][:ring.LevelHost], first[:])
+			conflictingHosts[host] = true
 		}
 	}
-	return racksByHost
-}
-
-// areHostNamesLocalToRacks reports whether equal host names with different rack labels are separate machines for
-// the plan. They are if most names have several labels, or if racksByHost would spread the owners over fewer racks.
-func areHostNamesLocalToRacks(
-	nodes []*ring.Node, racksByHost map[ring.DomainKey]ring.DomainKey, replicaCount int,
-) bool {
-	conflictingHosts, racks := map[ring.DomainKey]bool{}, map[ring.DomainKey]bool{}
-	for _, rack := range racksByHost {
-		racks[rack] = true
+	if len(conflictingHosts) == 0 || 2*len(conflictingHosts) > len(firstPaths) {
+		return paths
 	}
-	mergedRackCount := len(racks)
-	for _, node := range nodes {
-		if node.Rack != "" && node.GetRackKey() != racksByHost[node.GetHostKey()] {
-			conflictingHosts[node.GetHostKey()], racks[node.GetRackKey()] = true, true
+	labelledCounts, resolvedCounts := ring.CountDomains(paths), ring.CountDomains(resolved)
+	for level := range ring.LevelHost {
+		if resolvedCounts[level] < min(labelledCounts[level], replicaCount) {
+			return paths
 		}
 	}
-	return 2*len(conflictingHosts) > len(racksByHost) || mergedRackCount < min(len(racks), replicaCount)
+	return resolved
 }
 
-// newTopology needs at least replicaCount nodes.
-func newTopology(nodes []*ring.Node, partitionCount, replicaCount int) *topology {
-	root := &domain{ownerLimit: replicaCount}
-	result := &topology{root: root, members: make([]member, len(nodes))}
-	var hosts []*domain
-	racksByHost := assignRacks(nodes)
-	result.isSingleHost = len(racksByHost) == 1
-	followsRackLabels := areHostNamesLocalToRacks(nodes, racksByHost, replicaCount)
-	rackIndexes, hostIndexes := map[ring.DomainKey]int{}, map[[2]ring.DomainKey]int{}
+// newTopology needs at least N nodes of placementMap.
+func newTopology(placementMap *ring.Map, nodes []*ring.Node) *topology {
+	replicaCount := placementMap.GetReplicaCount()
+	result := &topology{root: &domain{ownerLimit: replicaCount}, members: make([]member, len(nodes))}
+	result.isSingleHost = true
+	paths := make([]ring.DomainPath, len(nodes))
 	for index, node := range nodes {
-		rackKey := racksByHost[node.GetHostKey()]
-		if followsRackLabels && node.Rack != "" {
-			rackKey = node.GetRackKey()
-		}
-		rack, exists := rackIndexes[rackKey]
-		if !exists {
-			rack = len(root.children)
-			rackIndexes[rackKey] = rack
-			root.children = append(root.children, &domain{})
-		}
-		hostKey := [2]ring.DomainKey{rackKey, node.GetHostKey()}
-		host, exists := hostIndexes[hostKey]
-		if !exists {
-			host = len(hosts)
-			hostIndexes[hostKey] = host
-			hosts = append(hosts, &domain{})
-			root.children[rack].children = append(root.children[rack].children, hosts[host])
-		}
-		result.members[index] = member{node: node, rack: rack, host: host}
-		hosts[host].children = append(hosts[host].children,
-			&domain{memberIndex: index, weight: float64(node.Weight), ownerLimit: 1})
+		paths[index] = placementMap.GetDomainPath(node.ID)
+		result.isSingleHost = result.isSingleHost && paths[index][ring.LevelHost] == paths[0][ring.LevelHost]
 	}
-	result.hostLimit, result.hostCount = limitDomains(hosts, replicaCount), len(hosts)
-	result.rackLimit, result.rackCount = limitDomains(root.children, replicaCount), len(root.children)
+	type childKey struct {
+		parent *domain
+		id     ring.DomainID
+	}
+	var levels [ring.LevelCount][]*domain
+	indexes := map[childKey]int32{}
+	for index, path := range resolveHostConflicts(paths, replicaCount) {
+		current := result.root
+		for level, id := range path {
+			key := childKey{current, id}
+			if _, exists := indexes[key]; !exists {
+				child := &domain{}
+				indexes[key] = int32(len(levels[level]))
+				levels[level], current.children = append(levels[level], child), append(current.children, child)
+			}
+			result.members[index].domains[level], current = indexes[key], levels[level][indexes[key]]
+		}
+		result.members[index].node = nodes[index]
+		*current = domain{memberIndex: index, weight: float64(nodes[index].Weight), ownerLimit: 1}
+	}
+	for level, domains := range slices.Backward(levels[:]) {
+		result.ownerLimits[level], result.domainCounts[level] = limitDomains(domains, replicaCount), len(domains)
+	}
+	partitionCount := float64(placementMap.GetPartitionCount())
 	targets, limits := make([]float64, len(nodes)), slices.Repeat([]float64{math.Inf(1)}, len(nodes))
-	root.distribute(float64(partitionCount*replicaCount), float64(partitionCount), limits, targets)
+	result.root.distribute(partitionCount*float64(replicaCount), partitionCount, limits, targets)
 	for index, target := range targets {
 		result.members[index].target = target
 	}
 	return result
+}
+
+// getSeparatingLevel returns the widest level at which no two owners of a partition share a domain.
+func (t *topology) getSeparatingLevel() ring.Level {
+	return ring.Level(slices.Index(t.ownerLimits[:], 1))
 }
 
 // limitDomains sets the weights and owner limits of one level of the tree from the level below,
