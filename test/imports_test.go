@@ -54,7 +54,8 @@ func TestRolesDoNotImportEachOther(t *testing.T) {
 // Every member must compute the same rows from the same log.
 func TestReplicatedRulesHaveNoStorageEngineClockOrGoroutine(t *testing.T) {
 	allowedImport := regexp.MustCompile(`^"(bytes|cmp|encoding/binary|errors|fmt|iter|maps|math|slices|strings|time|` +
-		`photostore/internal/(base/codec|cluster/(change|indexcmd|indexquery|model|ring)|meta/index/(rows|query)))"$`)
+		`photostore/internal/(base/codec|cluster/(change|indexcmd|indexquery|model|recoverylog|ring)|` +
+		`meta/index/(rows|query)))"$`)
 	clockOrRandomness := regexp.MustCompile(`^(time\.(Now|Since|Until|Sleep|After.*|Tick|New.*)|model\.Draw.*)$`)
 	for _, name := range []string{"apply", "rows", "query", "maintenance"} {
 		paths, err := filepath.Glob(filepath.Join(harness.GetRepositoryRoot(), "internal/meta/index", name, "*.go"))

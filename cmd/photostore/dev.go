@@ -69,6 +69,7 @@ type devUpCommand struct {
 	BasePort      int      `group:"New cluster" default:"9000" help:"Port of the first gateway. Each node takes two of the next free ports."`
 	HTTPS         bool     `group:"New cluster" name:"https" help:"Also serve HTTPS, with a self-signed certificate."`
 	FlashSize     byteSize `group:"New cluster" placeholder:"SIZE" help:"Give each data node a flash cache of this size, in flash/NAME under --dir."`
+	LogSize       byteSize `group:"New cluster" placeholder:"SIZE" help:"Give each data node a --log-dir of this size, in ssd/NAME under --dir."`
 	NodeFlag      []string `group:"New cluster" sep:"none" placeholder:"TARGET:FLAG" help:"Pass a flag to every node of a role or to one node, as in data:--log-level=debug. Repeatable."`
 	settingsFlags `group:"New cluster"`
 }
@@ -80,7 +81,7 @@ func (c *devUpCommand) Run(
 		MetaNodeCount: c.MetaNodes, DataNodeCount: c.DataNodes, GatewayCount: c.Gateways, ReplicaCount: c.Replicas,
 		PartitionCount: c.Partitions, RackCount: c.Racks, BasePort: c.BasePort,
 		RepairDelay: c.RepairDelay, GCGrace: c.GCGrace, HTTPS: c.HTTPS, Arguments: map[string][]string{},
-		FlashBytes: int64(c.FlashSize),
+		FlashBytes: int64(c.FlashSize), LogBytes: int64(c.LogSize),
 	}
 	for _, entry := range c.NodeFlag {
 		target, flag, _ := strings.Cut(entry, ":")

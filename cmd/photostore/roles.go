@@ -120,6 +120,8 @@ type dataCommand struct {
 	FlashDir        string        `type:"path" env:"PHOTOSTORE_FLASH_DIR" placeholder:"DIR" help:"Directory on an SSD for a disposable cache of the disk. Each node needs its own."`
 	FlashSize       byteSize      `env:"PHOTOSTORE_FLASH_SIZE" placeholder:"SIZE" help:"Most bytes to cache in --flash-dir."`
 	FlashWriteLimit byteSize      `env:"PHOTOSTORE_FLASH_WRITE_LIMIT" placeholder:"SIZE" help:"Most bytes to write to --flash-dir in a day. The default is 1TiB."`
+	LogDir          string        `type:"path" env:"PHOTOSTORE_LOG_DIR" placeholder:"DIR" help:"Durable directory on an SSD for the recovery log, which shortens every write. Each node needs its own."`
+	LogSize         byteSize      `env:"PHOTOSTORE_LOG_SIZE" placeholder:"SIZE" help:"Most bytes to store in --log-dir. The default is 1GiB."`
 	ScrubInterval   time.Duration `default:"${default_scrub_interval}" help:"Time in which every stored byte is verified once."`
 	clusterFlags
 	nodeFlags
@@ -138,6 +140,7 @@ func (c *dataCommand) Run(ctx context.Context) error {
 			Flash: datanode.FlashConfig{
 				Directory: c.FlashDir, SizeBytes: int64(c.FlashSize), WriteLimit: int64(c.FlashWriteLimit),
 			},
+			Log:           datanode.LogConfig{Directory: c.LogDir, SizeBytes: int64(c.LogSize)},
 			CapacityBytes: int64(c.Capacity), ScrubInterval: c.ScrubInterval,
 			MemoryBytes: int64(c.Memory), SetHeapLimit: debug.SetMemoryLimit,
 			Logger: node.logger, Metrics: node.telemetry.Registry, SetReadinessCheck: node.telemetry.SetReadinessCheck,

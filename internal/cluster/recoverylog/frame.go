@@ -6,11 +6,7 @@
 // into segments, which are ordinary objects and lead back to a checkpoint of the index.
 package recoverylog
 
-import (
-	"cmp"
-
-	"photostore/internal/cluster/model"
-)
+import "photostore/internal/cluster/model"
 
 // Epoch orders the cold starts and restores of a cluster. Terms only identify entries. The high 32 bits are a
 // counter, and the low 32 bits are random, so that two groups that start at once choose different epochs.
@@ -39,7 +35,7 @@ type FrameHeader struct {
 
 // Compare orders frames by epoch, and then by their last entry's index. The greatest one ends the log.
 func (h *FrameHeader) Compare(other *FrameHeader) int {
-	return cmp.Or(cmp.Compare(h.Epoch, other.Epoch), cmp.Compare(h.Last.Index, other.Last.Index))
+	return h.GetPosition().Compare(other.GetPosition())
 }
 
 // Frame is a run of consecutive committed entries.

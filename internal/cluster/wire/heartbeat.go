@@ -5,6 +5,7 @@ import (
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
@@ -60,6 +61,8 @@ type NodeReport struct {
 	// DiskUtilization is the share of the last second in which the disk was busy. Flash is nil without a cache.
 	DiskUtilization float64          `cbor:"70,keyasint,omitempty"`
 	Flash           *statusapi.Flash `cbor:"71,keyasint,omitempty"`
+	// Tail is nil from release 0.4.0.
+	Tail *statusapi.Tail `cbor:"520,keyasint,omitempty"`
 
 	// BacklogCount is the number of partitions that wait for backfill or for the deletion of
 	// copies that the node no longer holds, as of AssignmentEpoch.
@@ -84,4 +87,7 @@ type HeartbeatReply struct {
 	Interval time.Duration `cbor:"4,keyasint"`
 	// MaxNodeID is ring.Map.GetMaxNodeID. A leader of release 0.3.0 does not send it.
 	MaxNodeID model.NodeID `cbor:"55,keyasint,omitempty"`
+	// TailRelease is sent to a node that is no log node, once a segment covers every frame that it was sent as one.
+	// The node erases its frames, unless it has received a greater one meanwhile.
+	TailRelease *recoverylog.Position `cbor:"520,keyasint,omitempty"`
 }

@@ -22,6 +22,8 @@ var (
 type AppendFrameRequest struct {
 	Tail  recoverylog.TailID `cbor:"1,keyasint"`
 	Frame recoverylog.Frame  `cbor:"2,keyasint"`
+	// Key is the one that seals the frame. A node that lacks it stores it first (invariant I11).
+	Key *model.DataKey `cbor:"520,keyasint,omitempty"`
 }
 
 // SealTailRequest addresses whichever file the node has.
@@ -38,6 +40,9 @@ type TailState struct {
 	// Newest is the greatest header that the node was ever sent, even if its entries are erased. It is nil if there
 	// was none, and in the answer to an accepted MethodAppendFrame.
 	Newest *recoverylog.FrameHeader `cbor:"3,keyasint,omitempty"`
+	// UncoveredShare is the share of the file's greatest size that the frames after the newest segment take. It is 1
+	// if such a frame was overwritten, and otherwise less.
+	UncoveredShare float64 `cbor:"520,keyasint,omitempty"`
 }
 
 // ReadTailRequest selects the frames that end after AfterIndex.

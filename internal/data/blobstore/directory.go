@@ -60,7 +60,7 @@ func openDirectory(fs vfs.FS, path string) (*directory, error) {
 	if err := (&directory{fs: fs, path: path}).checkOwnership(); err != nil {
 		return nil, err
 	}
-	if err := createDirectory(fs, path); err != nil {
+	if err := fsync.CreateDirectory(fs, path); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
 	}
 	lock, err := fs.Lock(fs.PathJoin(path, lockFileName))
@@ -81,21 +81,6 @@ func openDirectory(fs vfs.FS, path string) (*directory, error) {
 	return &directory{
 		fs: fs, path: path, handle: handle, lock: lock, lockInode: getInode(lockInfo), isReadOnly: isReadOnly,
 	}, nil
-}
-
-// createDirectory creates path and its missing ancestors, and makes their entries durable.
-func createDirectory(fs vfs.FS, path string) error {
-	parentPath := fs.PathDir(path)
-	if _, err := fs.Stat(path); err == nil || parentPath == path {
-		return nil
-	}
-	if err := createDirectory(fs, parentPath); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return fsync.SyncDirectory(fs, parentPath)
 }
 
 // loadGeometry examines the file system through the identity file, which must exist.

@@ -55,6 +55,7 @@ type Config struct {
 	// MemoryBytes bounds the memory of the process, apart from the blob catalog. It defaults to DefaultMemoryBytes.
 	MemoryBytes int64
 	Flash       FlashConfig
+	Log         LogConfig
 	// SetHeapLimit is debug.SetMemoryLimit if the node has its process to itself, and otherwise nil.
 	SetHeapLimit func(bytes int64) int64
 	// ScrubInterval defaults to DefaultScrubInterval.
@@ -73,6 +74,7 @@ type node struct {
 	store        *blobstore.Store
 	meta         *metaclient.Client
 	keys         *keySynchronizer
+	tail         *tailServer
 	queue        *diskqueue.Queue
 	reconciler   *reconcile.Reconciler
 	maintainer   *Maintainer
@@ -105,7 +107,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return errors.New("a data node needs the address of at least one metadata node")
 	}
 	config.FS = cmp.Or(config.FS, vfs.Default)
-	if err := errors.Join(checkMounted(config.Directory), config.Flash.validate()); err != nil {
+	if err := errors.Join(checkMounted(config.Directory), config.Flash.validate(), config.Log.validate()); err != nil {
 		return err
 	}
 	memory, err := newMemoryBudget(cmp.Or(config.MemoryBytes, DefaultMemoryBytes), config.Flash.SizeBytes)
@@ -128,6 +130,11 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
+	closeTail, err := n.openTail(&config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, closeTail()) }()
 	defer n.startFlash(&config)()
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
@@ -195,6 +202,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodGetStartID.Handle(server, n.handleGetStartID)
 	wire.RegisterClockHandler(server)
 	n.registerWitnessHandler(server)
+	n.tail.registerHandlers(server)
 	registerAuditHandlers(server, n.store)
 	server.SetReceiveBudget(n.memory.getArrivalBytes())
 	server.SetRefusalObserver(n.metrics.recordRefusal)
@@ -206,7 +214,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	var background sync.WaitGroup
 	for _, run := range []func(context.Context){
 		n.sendHeartbeats, n.sampleRequests, n.checkDisk, n.reconciler.Run, n.maintainer.Run, n.keys.run,
-		n.eraseFormerFlash, n.checkAddress,
+		n.eraseFormerFlash, n.checkAddress, n.tail.run,
 	} {
 		background.Go(func() { run(ctx) })
 	}

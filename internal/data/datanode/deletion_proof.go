@@ -19,5 +19,8 @@ func (n *node) handleEraseGarbage(
 	if err != nil {
 		return nil, err
 	}
+	if err := n.tail.eraseFrames(ctx); err != nil {
+		return nil, err
+	}
 	return &wire.EraseGarbageResponse{CleanBelow: cleanBelow}, n.waitUntilErased(ctx)
 }

@@ -30,12 +30,15 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		request := n.membership.BuildRequest()
 		n.addHealth(&request.Report)
+		n.tail.addReport(&request.Report)
 		request.IsAddressUnverified = !n.reachability.isVerified.Load()
 		sentAt := time.Now()
 		reply, err := metaclient.CallLeader(ctx, n.meta, wire.MethodHeartbeat, request)
 		if err == nil {
 			n.load.recordRoundTrip(min(time.Since(sentAt), maxRoundTripSample))
-			err = n.membership.ApplyReply(reply)
+			if err = n.membership.ApplyReply(reply); err == nil {
+				n.tail.release.Store(reply.TailRelease)
+			}
 		} else {
 			n.membership.ApplyRefusal(err)
 		}

@@ -55,6 +55,8 @@ type Operation struct {
 	Class Class
 	Kind  Kind
 	Bytes int64
+	// IsImmediate passes the operation to the device without a wait. Its sender runs one at a time.
+	IsImmediate bool
 	// Timeout, MaxQueueTime and Caller are optional, and apply to ClientRead only. Timeout is the time
 	// for which the caller waits, and MaxQueueTime the wait from which it prefers another replica.
 	Timeout, MaxQueueTime time.Duration

@@ -10,7 +10,7 @@ import (
 // a goroutine waits for its turn, makes its system calls and reports their end.
 //
 // A nil Queue delays nothing, for tools and simulations that open a store without a device of its own.
-// It supports NewJob, RunOperation, GetRunBytes, GetSeekBytes, PlanCommit, SetQueuedWriteBytes and IsMissHarmless.
+// It supports jobs, RunOperation, GetRunBytes, GetSeekBytes, PlanCommit, SetQueuedWriteBytes and IsMissHarmless.
 type Queue struct {
 	origin time.Time
 	// These are copies of the scheduler's state, which every response reads.
@@ -142,6 +142,16 @@ func (q *Queue) NewJob(class Class) *Job {
 	}
 	job := &Job{queue: q, dispatched: make(chan error, 1)}
 	job.operation = Operation{Class: class, OnDispatch: func(err error) { job.dispatched <- err }}
+	return job
+}
+
+// NewImmediateJob returns a job of the class Commit whose operations overtake all that wait. It is for the recovery
+// log, on which every write of the cluster waits.
+func (q *Queue) NewImmediateJob() *Job {
+	job := q.NewJob(Commit)
+	if job != nil {
+		job.operation.IsImmediate = true
+	}
 	return job
 }
 

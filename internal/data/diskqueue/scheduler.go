@@ -137,6 +137,8 @@ func (s *Scheduler) SubmitOperation(now time.Duration, operation *Operation) {
 	operation.cost, operation.submittedAt = s.EstimateCost(operation.Kind, operation.Bytes), now
 	if err := s.checkAdmission(now, operation); err != nil {
 		operation.OnDispatch(err)
+	} else if operation.IsImmediate {
+		s.startOperation(now, operation)
 	} else {
 		s.waiting[operation.Class].pushLast(operation)
 	}
@@ -193,19 +195,22 @@ func (s *Scheduler) dispatchOperations(now time.Duration) {
 		if !isFound {
 			return
 		}
-		operation := s.waiting[class].popFirst()
-		if s.activeCount == 0 {
-			s.progressAt = now
-		}
-		if class == ClientRead {
-			s.activeReadCount, s.activeReadCost = s.activeReadCount+1, s.activeReadCost+operation.cost
-		} else if s.activeCount == s.activeReadCount {
-			s.othersProgressAt = now
-		}
-		s.activeCount, s.activeCost = s.activeCount+1, s.activeCost+operation.cost
-		s.servedAt[class] = now + operation.cost
-		operation.OnDispatch(nil)
+		s.startOperation(now, s.waiting[class].popFirst())
 	}
+}
+
+func (s *Scheduler) startOperation(now time.Duration, operation *Operation) {
+	if s.activeCount == 0 {
+		s.progressAt = now
+	}
+	if operation.Class == ClientRead {
+		s.activeReadCount, s.activeReadCost = s.activeReadCount+1, s.activeReadCost+operation.cost
+	} else if s.activeCount == s.activeReadCount {
+		s.othersProgressAt = now
+	}
+	s.activeCount, s.activeCost = s.activeCount+1, s.activeCost+operation.cost
+	s.servedAt[operation.Class] = now + operation.cost
+	operation.OnDispatch(nil)
 }
 
 // dropAbandonedReads drops reads until the first one has a caller that will still wait for its result.

@@ -52,6 +52,8 @@ type Options struct {
 	HTTPS bool `json:"https"`
 	// FlashBytes, unless zero, is the size of each data node's flash cache.
 	FlashBytes int64 `json:"flash_bytes,omitempty"`
+	// LogBytes, unless zero, is the size of each data node's log directory.
+	LogBytes int64 `json:"log_bytes,omitempty"`
 	// Arguments are appended to the command lines of nodes. A key is a role or a node name.
 	Arguments map[string][]string `json:"arguments,omitempty"`
 }

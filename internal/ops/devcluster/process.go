@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -79,6 +81,24 @@ func waitUntil(ctx context.Context, timeout time.Duration, check func() (isDone 
 // GetFlashDirectory returns the directory of a data node's flash cache.
 func (c *Cluster) GetFlashDirectory(name string) string { return c.getPath("flash/" + name) }
 
+// GetSSDDirectory returns the --log-dir of a data node.
+func (c *Cluster) GetSSDDirectory(name string) string { return c.getPath("ssd/" + name) }
+
+// clearSSDDirectory empties the --log-dir of a node whose disk is new, which would refuse the files of the former one.
+func (c *Cluster) clearSSDDirectory(name string) error {
+	if _, err := os.Stat(filepath.Join(c.GetNodeDirectory(name), "identity")); !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	entries, err := os.ReadDir(c.GetSSDDirectory(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(c.GetSSDDirectory(name), entry.Name())))
+	}
+	return err
+}
+
 func (c *Cluster) listArguments(layout *Layout, node *Node) []string {
 	arguments := []string{
 		string(node.Role), "--name", node.Name, "--listen", node.Address,
@@ -96,6 +116,10 @@ func (c *Cluster) listArguments(layout *Layout, node *Node) []string {
 	if node.Role == RoleData && layout.Options.FlashBytes > 0 {
 		arguments = append(arguments,
 			"--flash-dir", c.GetFlashDirectory(node.Name), "--flash-size", fmt.Sprint(layout.Options.FlashBytes))
+	}
+	if node.Role == RoleData && layout.Options.LogBytes > 0 {
+		arguments = append(arguments,
+			"--log-dir", c.GetSSDDirectory(node.Name), "--log-size", fmt.Sprint(layout.Options.LogBytes))
 	}
 	if node.Role == RoleGateway {
 		// No load balancer needs time to notice the drain.
@@ -115,6 +139,9 @@ func (c *Cluster) startProcess(layout *Layout, node *Node) error {
 		if err := os.MkdirAll(directory, 0o700); err != nil {
 			return err
 		}
+	}
+	if err := c.clearSSDDirectory(node.Name); err != nil {
+		return err
 	}
 	log, err := os.OpenFile(c.GetLogPath(node.Name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {

@@ -1,0 +1,176 @@
+// Package logdir binds a durable directory on an SSD, the log directory, to a data disk.
+//
+// The log directory names its disk, and the disk names its log directory. A start thus notices a directory of another
+// disk, and one that was replaced, moved or given up, before it uses any file in it.
+package logdir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/fsync"
+	"photostore/internal/base/nodedir"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// ownerFileName is in the log directory, and referenceFileName in the data directory.
+	ownerFileName     = "owner"
+	referenceFileName = "log-directory"
+	lockFileName      = "lock"
+	temporarySuffix   = ".new"
+)
+
+// binding is the content of both files.
+type binding struct {
+	Disk model.DiskID `json:"disk"`
+	// ID is drawn when the log directory is created. It is zero for the data directory itself.
+	ID uint64 `json:"id"`
+	// Path is where the directory was at its last use. Only the data directory's file has it.
+	Path string `json:"path,omitempty"`
+}
+
+// Options configures Open.
+type Options struct {
+	FS            vfs.FS
+	DataDirectory string
+	Disk          model.DiskID
+	// Path is empty for a node without a log directory, which keeps the same files in DataDirectory.
+	Path string
+	// MoveFiles transfers those files. It is repeated if it was interrupted.
+	MoveFiles func(source, destination string) error
+	Logger    *slog.Logger
+}
+
+// Open creates and locks the log directory, and brings the files from the former one if that differs.
+func Open(options Options) (_ io.Closer, err error) {
+	current, lock := binding{Disk: options.Disk}, io.Closer(io.NopCloser(nil))
+	if options.Path != "" {
+		if current, lock, err = options.claimDirectory(); err != nil {
+			return nil, fmt.Errorf("--log-dir %s: %w", options.Path, err)
+		}
+	}
+	if err := options.switchDirectory(current); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+func (o *Options) claimDirectory() (owner binding, lock io.Closer, err error) {
+	if _, _, err := o.checkOwner(); err != nil {
+		return binding{}, nil, err // Even the lock would change a directory that is not this disk's.
+	}
+	if err := fsync.CreateDirectory(o.FS, o.Path); err != nil {
+		return binding{}, nil, err
+	}
+	if lock, err = o.FS.Lock(o.FS.PathJoin(o.Path, lockFileName)); err != nil {
+		return binding{}, nil, fmt.Errorf("lock the directory (is another process using it?): %w", err)
+	}
+	owner, isNew, err := o.checkOwner()
+	if err == nil && isNew {
+		owner = binding{Disk: o.Disk, ID: model.DrawID()}
+		err = o.writeBinding(o.FS.PathJoin(o.Path, ownerFileName), owner)
+	}
+	if err != nil {
+		return binding{}, nil, errors.Join(err, lock.Close())
+	}
+	owner.Path = o.Path
+	return owner, lock, nil
+}
+
+func (o *Options) checkOwner() (owner binding, isNew bool, err error) {
+	owner, err = o.readBinding(o.FS.PathJoin(o.Path, ownerFileName))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		isOwn := func(name string) bool { return name == lockFileName || name == ownerFileName+temporarySuffix }
+		return binding{}, true, errors.Join(nodedir.CheckMounted(o.Path), nodedir.CheckEmpty(o.FS, o.Path, isOwn))
+	case err != nil:
+		err = fmt.Errorf("%w; empty the directory, or start the node without it", err)
+	case owner.Disk != o.Disk:
+		err = fmt.Errorf("the directory belongs to disk %016x, but %s is disk %016x; each data node needs its own. "+
+			"If the other disk is gone for good, empty the directory", owner.Disk, o.DataDirectory, o.Disk)
+	}
+	return owner, false, err
+}
+
+// switchDirectory makes current the directory that the disk names.
+func (o *Options) switchDirectory(current binding) error {
+	referencePath := o.FS.PathJoin(o.DataDirectory, referenceFileName)
+	former, err := o.readBinding(referencePath)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		former = binding{Disk: o.Disk}
+	case err != nil:
+		o.Logger.Warn("cannot tell which log directory this disk used last", "error", err)
+		return o.writeBinding(referencePath, current)
+	}
+	if former == current {
+		return nil
+	}
+	if former.ID != current.ID {
+		if err := o.moveFiles(former, current); err != nil {
+			return err
+		}
+	}
+	return o.writeBinding(referencePath, current)
+}
+
+func (o *Options) moveFiles(former, current binding) error {
+	if former.ID != 0 {
+		owner, err := o.readBinding(o.FS.PathJoin(former.Path, ownerFileName))
+		if err != nil || owner.ID != former.ID {
+			o.Logger.Error("the former log directory is missing or was exchanged; its files count as lost",
+				"path", former.Path, "error", err)
+			return nil
+		}
+		lock, err := o.FS.Lock(o.FS.PathJoin(former.Path, lockFileName))
+		if err != nil {
+			return fmt.Errorf("lock the former log directory %s; unmount it if its files cannot be moved: %w",
+				former.Path, err)
+		}
+		defer lock.Close()
+	}
+	return o.MoveFiles(o.getDirectory(former), o.getDirectory(current))
+}
+
+func (o *Options) getDirectory(bound binding) string {
+	if bound.ID == 0 {
+		return o.DataDirectory
+	}
+	return bound.Path
+}
+
+func (o *Options) readBinding(path string) (bound binding, err error) {
+	file, err := o.FS.Open(path)
+	if err != nil {
+		return binding{}, err
+	}
+	defer file.Close()
+	if err := json.NewDecoder(file).Decode(&bound); err != nil {
+		return binding{}, fmt.Errorf("read %s: %w", path, err)
+	}
+	return bound, nil
+}
+
+func (o *Options) writeBinding(path string, bound binding) error {
+	content, err := json.Marshal(bound)
+	if err == nil {
+		err = fsync.WriteFile(o.FS, path+temporarySuffix, content)
+	}
+	if err == nil {
+		err = o.FS.Rename(path+temporarySuffix, path)
+	}
+	if err == nil {
+		err = fsync.SyncDirectory(o.FS, o.FS.PathDir(path))
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return nil
+}
