@@ -1,10 +1,6 @@
 package recoverylog
 
-import (
-	"slices"
-
-	"photostore/internal/cluster/model"
-)
+import "photostore/internal/cluster/model"
 
 // TailID is drawn at random when a tail file is created. A node whose file is lost or damaged gets another one, and
 // is then no longer the log node that a NodeSet names.
@@ -28,17 +24,41 @@ type NodeSet struct {
 	Nodes []Node `cbor:"1,keyasint,omitempty"`
 	// QuorumSize is min(replica count, len(Nodes)/2+1).
 	QuorumSize int `cbor:"2,keyasint,omitempty"`
+	// IsWide means that a write quorum has two nodes outside any one domain. A cold start then tolerates the loss of
+	// a domain and one more node.
+	IsWide bool `cbor:"500,keyasint,omitempty"`
+}
+
+// NewNodeSet returns the set of nodes. It is wide if it keeps such a write quorum without any domain and any
+// other node, as three domains of three nodes do.
+func NewNodeSet(nodes []Node, replicaCount int) NodeSet {
+	set := NodeSet{Nodes: nodes, QuorumSize: min(replicaCount, len(nodes)/2+1)}
+	set.IsWide = set.QuorumSize >= 3
+	for _, failed := range nodes {
+		for _, other := range nodes {
+			if !set.IsWriteQuorum(func(node Node) bool { return node.Domain != failed.Domain && node != other }) {
+				set.IsWide = false
+			}
+		}
+	}
+	return set
 }
 
 // IsWriteQuorum reports whether the nodes that isSelected selects may store a frame by themselves: QuorumSize
 // nodes, in at least two domains if that is more than one node. An empty set has no write quorum.
 func (s NodeSet) IsWriteQuorum(isSelected func(Node) bool) bool {
-	selected := slices.DeleteFunc(slices.Clone(s.Nodes), func(node Node) bool { return !isSelected(node) })
-	if len(selected) == 0 || len(selected) < s.QuorumSize {
-		return false
+	count, largestDomainCount, countsByDomain := 0, 0, map[int]int{}
+	for _, node := range s.Nodes {
+		if isSelected(node) {
+			countsByDomain[node.Domain]++
+			count, largestDomainCount = count+1, max(largestDomainCount, countsByDomain[node.Domain])
+		}
 	}
-	return s.QuorumSize == 1 ||
-		slices.ContainsFunc(selected, func(node Node) bool { return node.Domain != selected[0].Domain })
+	minOutsideCount := min(s.QuorumSize-1, 1)
+	if s.IsWide {
+		minOutsideCount = 2
+	}
+	return count >= max(s.QuorumSize, 1) && count-largestDomainCount >= minOutsideCount
 }
 
 // IsSealQuorum reports whether the nodes that hasAnswered selects intersect every write quorum.

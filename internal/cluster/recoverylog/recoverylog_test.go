@@ -40,3 +40,17 @@ func TestEverySealQuorumIntersectsEveryWriteQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeSetToleratesADomainAndOneNode(t *testing.T) {
+	for nodeCount, isWide := range map[int]bool{3: false, 6: false, 8: false, 9: true, 12: true} {
+		var nodes []Node
+		for index := range nodeCount {
+			nodes = append(nodes, Node{Tail: TailID(index), Domain: index % 3})
+		}
+		set := NewNodeSet(nodes, 3)
+		isRunning := func(node Node) bool { return node.Domain != 0 && node.Tail != 1 }
+		assert.Equal(t, isWide, set.IsWide, "%d nodes", nodeCount)
+		assert.Equal(t, isWide, set.IsSealQuorum(isRunning), "%d nodes", nodeCount)
+		assert.Equal(t, nodeCount > 3, set.IsWriteQuorum(isRunning), "%d nodes", nodeCount)
+	}
+}

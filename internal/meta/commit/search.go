@@ -1,0 +1,303 @@
+package commit
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/wire"
+)
+
+// searchInterval separates two calls of a Search to one address.
+const searchInterval = 200 * time.Millisecond
+
+var errEpochRefused = errors.New("the log node has promised a higher epoch")
+
+// Phase is the progress of a Search.
+type Phase int
+
+// The phases, in their order. A Search returns to PhaseReading if another one overtakes it.
+const (
+	// PhaseReading asks the nodes for their newest frames, and changes nothing.
+	PhaseReading Phase = iota
+	// PhaseFound has an end of the log, which a running group may still extend. It lasts until Seal is called.
+	PhaseFound
+	// PhaseSealing makes the nodes refuse every earlier epoch.
+	PhaseSealing
+	// PhaseStoring has the final end, and stores its frame again under the new epoch.
+	PhaseStoring
+	// PhaseDone means that every later search finds this end, or a frame that continues it.
+	PhaseDone
+)
+
+// SearchConfig configures a Search. The fields after ListKeys are optional.
+type SearchConfig struct {
+	Cluster model.ClusterID
+	// Network must call Done neither during a method of the Search, nor concurrently with another Done.
+	Network   Network
+	ReadClock func() time.Time
+	Random    *rand.Rand
+	// ListAddresses returns where data nodes may run. The addresses in the frames are called too.
+	ListAddresses func() []string
+	// ListKeys returns the known data keys, among which that of the last frame should be.
+	ListKeys func() []model.DataKey
+
+	// OwnSets must have answered before the search concludes that there is no frame.
+	OwnSets []recoverylog.NodeSet
+	// AwaitsOnlyOwnSets makes them suffice even if there is a frame. That end may be too early.
+	AwaitsOnlyOwnSets bool
+	// IsObsolete selects the frames that are known not to end the log.
+	IsObsolete func(*recoverylog.FrameHeader) bool
+	// IsReplaced selects the log nodes whose files are lost for good.
+	IsReplaced func(recoverylog.Node) bool
+}
+
+// Search finds the end of the recovery log, and begins an epoch there. It is not safe for concurrent use.
+//
+// Let F be the greatest frame that any node reports. A frame that a write quorum stored after F went to F.Nodes or
+// to F.NextNodes, or follows one that did. Once the nodes that have promised the new epoch intersect every write
+// quorum of both sets, no such frame exists, and no earlier epoch can store one. F itself may be on a single node,
+// so it is stored again, whole and under the new epoch. No later frame of that epoch may begin before F.Last.
+//
+// Sealing stops a running group, so the same rule is first applied without a promise. A caller whose log lacks
+// that end gives up before it has disturbed anyone.
+type Search struct {
+	config SearchConfig
+	phase  Phase
+	epoch  recoverylog.Epoch
+	// round holds the answers of the present phase. It is replaced when they become invalid.
+	round  *searchRound
+	sender *sender
+}
+
+type searchRound struct {
+	// answers is in the order of the first answers.
+	answers []searchAnswer
+	// dueTimes holds the time of the next call to each address, or zero while a call is pending.
+	dueTimes     map[string]time.Time
+	highestEpoch recoverylog.Epoch
+	end          *recoverylog.FrameHeader
+}
+
+type searchAnswer struct {
+	address string
+	*wire.TailState
+}
+
+// NewSearch returns a search in PhaseReading.
+func NewSearch(config SearchConfig) *Search {
+	s := &Search{config: config}
+	s.beginRound(PhaseReading, 0)
+	return s
+}
+
+// GetPhase returns the present phase.
+func (s *Search) GetPhase() Phase { return s.phase }
+
+// GetEpoch returns the new epoch, from PhaseSealing on.
+func (s *Search) GetEpoch() recoverylog.Epoch { return s.epoch }
+
+// GetEnd returns the greatest frame that was reported in the present phase, or nil. It has its former epoch.
+func (s *Search) GetEnd() *recoverylog.FrameHeader { return s.round.end }
+
+// Seal continues a search that is in PhaseFound. The clock only makes it likely that the epoch exceeds those of
+// silent nodes too.
+func (s *Search) Seal() {
+	highest := max(s.round.highestEpoch, recoverylog.Epoch(uint32(s.config.ReadClock().Unix()))<<32)
+	s.beginRound(PhaseSealing, highest.GetSuccessor(s.config.Random.Uint32()))
+	s.Advance()
+}
+
+func (s *Search) beginRound(phase Phase, epoch recoverylog.Epoch) {
+	s.phase, s.epoch, s.round = phase, epoch, &searchRound{dueTimes: map[string]time.Time{}}
+	s.sender = newSender(s.config.ReadClock, s.config.Random, s.locateNode)
+}
+
+// Advance starts the calls that are due. The caller repeats it about every TickInterval.
+func (s *Search) Advance() {
+	s.sender.advance()
+	if s.phase == PhaseFound || s.phase == PhaseDone {
+		return
+	}
+	addresses, now, round := s.config.ListAddresses(), s.config.ReadClock(), s.round
+	for _, set := range s.listAwaitedSets() {
+		for _, node := range set.Nodes {
+			addresses = append(slices.Clip(addresses), node.Address)
+		}
+	}
+	request := &wire.SealTailRequest{Cluster: s.config.Cluster, Epoch: s.epoch}
+	for _, address := range addresses {
+		if dueAt, isKnown := round.dueTimes[address]; isKnown && (dueAt.IsZero() || now.Before(dueAt)) {
+			continue
+		}
+		round.dueTimes[address] = time.Time{}
+		startCall(s.config.Network, address, request, func(state *wire.TailState, err error) {
+			round.dueTimes[address] = s.config.ReadClock().Add(searchInterval)
+			if err == nil && round == s.round {
+				s.acceptAnswer(searchAnswer{address, state})
+			}
+		})
+	}
+}
+
+func (s *Search) acceptAnswer(answer searchAnswer) {
+	round := s.round
+	if s.epoch != 0 && answer.PromisedEpoch > s.epoch && s.phase != PhaseDone {
+		s.beginRound(PhaseReading, 0)
+		return
+	}
+	if index := s.findAnswer(answer.Tail); index >= 0 {
+		round.answers[index] = answer
+	} else {
+		round.answers = append(round.answers, answer)
+	}
+	round.highestEpoch = max(round.highestEpoch, answer.PromisedEpoch)
+	if s.phase != PhaseReading && s.phase != PhaseSealing {
+		return
+	}
+	newest := answer.Newest
+	isCandidate := newest != nil && (s.config.IsObsolete == nil || !s.config.IsObsolete(newest))
+	if isCandidate && (round.end == nil || compareFrames(newest, round.end) > 0) {
+		round.end = newest
+	}
+	sets := s.listAwaitedSets()
+	isAwaited := func(set recoverylog.NodeSet) bool { return !set.IsSealQuorum(s.hasAnswered) }
+	switch {
+	case len(sets) == 0 || slices.ContainsFunc(sets, isAwaited):
+	case s.phase == PhaseReading:
+		s.phase = PhaseFound
+	case round.end == nil:
+		s.phase = PhaseDone
+	default:
+		s.phase = PhaseStoring
+		s.fetchEnd()
+	}
+}
+
+// compareFrames lets a restore from a backup replace the log of every earlier lineage.
+func compareFrames(a, b *recoverylog.FrameHeader) int {
+	return cmp.Or(cmp.Compare(a.Lineage, b.Lineage), a.Compare(b))
+}
+
+func (s *Search) findAnswer(tail recoverylog.TailID) int {
+	return slices.IndexFunc(s.round.answers, func(answer searchAnswer) bool { return answer.Tail == tail })
+}
+
+func (s *Search) listAwaitedSets() []recoverylog.NodeSet {
+	if end := s.round.end; end != nil && !s.config.AwaitsOnlyOwnSets {
+		return []recoverylog.NodeSet{end.Nodes, end.NextNodes}
+	}
+	return s.config.OwnSets
+}
+
+func (s *Search) hasAnswered(node recoverylog.Node) bool { return s.findAnswer(node.Tail) >= 0 }
+
+// ListSilentNodes returns the sorted names of the log nodes of which the search needs some more.
+func (s *Search) ListSilentNodes() (names []string) {
+	isAvailable, sets := s.hasAnswered, s.listAwaitedSets()
+	if s.phase == PhaseStoring {
+		isAvailable, sets = s.sender.isAnswering, []recoverylog.NodeSet{s.round.end.Nodes}
+	}
+	for _, set := range sets {
+		for _, node := range set.Nodes {
+			if !isAvailable(node) {
+				names = append(names, node.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (s *Search) locateNode(node recoverylog.Node) []string {
+	if index := s.findAnswer(node.Tail); index >= 0 {
+		return []string{s.round.answers[index].address}
+	}
+	return []string{node.Address}
+}
+
+// fetchEnd reads the last frame from a node that has reported it. A Raft log may no longer hold its entries.
+func (s *Search) fetchEnd() {
+	end := s.round.end
+	if end.Previous == end.Last {
+		s.storeEnd(recoverylog.Frame{Header: *end})
+		return
+	}
+	holders := slices.DeleteFunc(slices.Clone(s.round.answers), func(answer searchAnswer) bool {
+		return answer.Newest == nil || compareFrames(answer.Newest, end) != 0
+	})
+	if len(holders) == 0 {
+		s.beginRound(PhaseReading, 0)
+		return
+	}
+	s.readPage(holders[s.config.Random.IntN(len(holders))].address, 0)
+}
+
+func (s *Search) readPage(address string, cursor uint64) {
+	round, end := s.round, s.round.end
+	request := &wire.ReadTailRequest{Cluster: end.Cluster, AfterIndex: end.Last.Index - 1, Cursor: cursor}
+	startCall(s.config.Network, address, request, func(page *wire.TailPage, err error) {
+		if round != s.round {
+			return
+		} else if err != nil {
+			s.beginRound(PhaseReading, 0)
+			return
+		}
+		isEnd := func(frame recoverylog.Frame) bool { return compareFrames(&frame.Header, end) == 0 }
+		switch index := slices.IndexFunc(page.Frames, isEnd); {
+		case index >= 0:
+			s.storeEnd(page.Frames[index])
+		case page.NextCursor != 0:
+			s.readPage(address, page.NextCursor)
+		default:
+			// The entries are erased or damaged. The position must still be stored, and a segment closes the gap.
+			header := *end
+			header.Previous = header.Last
+			s.storeEnd(recoverylog.Frame{Header: header})
+		}
+	})
+}
+
+func (s *Search) storeEnd(frame recoverylog.Frame) {
+	round := s.round
+	frame.Header.Epoch = s.epoch
+	s.sender.startDelivery(&delivery{
+		nodes: frame.Header.Nodes, isReplaced: s.config.IsReplaced,
+		send: newFrameSender(s.config.Network, &frame, findKey(s.config.ListKeys(), frame.Entries.Seal.Key), func() {
+			if round == s.round && s.phase == PhaseStoring {
+				s.beginRound(PhaseReading, 0)
+			}
+		}),
+		complete: func() {
+			if round == s.round {
+				s.phase = PhaseDone
+			}
+		},
+	})
+}
+
+// newFrameSender calls onRefusal for each node that has promised a higher epoch than that of frame.
+func newFrameSender(network Network, frame *recoverylog.Frame, key *model.DataKey, onRefusal func()) sendFunc {
+	return func(node recoverylog.Node, address string, done func(error)) {
+		request := &wire.AppendFrameRequest{Tail: node.Tail, Frame: *frame, Key: key}
+		startCall(network, address, request, func(state *wire.TailState, err error) {
+			if err == nil && state.PromisedEpoch > frame.Header.Epoch {
+				err = errEpochRefused
+				onRefusal()
+			}
+			done(err)
+		})
+	}
+}
+
+// findKey returns nil if keys lacks id.
+func findKey(keys []model.DataKey, id model.DataKeyID) *model.DataKey {
+	if index := slices.IndexFunc(keys, func(key model.DataKey) bool { return key.ID == id }); index >= 0 {
+		return &keys[index]
+	}
+	return nil
+}

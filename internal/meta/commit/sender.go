@@ -1,0 +1,201 @@
+package commit
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"photostore/internal/cluster/recoverylog"
+)
+
+const (
+	// hedgeDelay is the wait after which a delivery calls further nodes, twice as many each time.
+	hedgeDelay = 50 * time.Millisecond
+	// retryDelay follows a failed call to a node.
+	retryDelay = 100 * time.Millisecond
+	// probeInterval is the silence after which a log node is asked for its state.
+	probeInterval = 250 * time.Millisecond
+	// maxCallsPerNode keeps the deliveries from waiting for a frozen node again and again.
+	maxCallsPerNode = 2
+	// latencySpread is the ratio of latencies within which nodes share the deliveries.
+	latencySpread = 4
+)
+
+// sender stores one request at a time on a write quorum. It calls the fastest quorum and one spare node, so that a
+// single slow disk delays nothing.
+type sender struct {
+	readClock func() time.Time
+	random    *rand.Rand
+	// locate returns the addresses at which a node may run, the most likely first.
+	locate func(recoverylog.Node) []string
+	peers  map[recoverylog.TailID]*peer
+	// current is nil between deliveries.
+	current *delivery
+}
+
+// peer is what a sender has measured of one node.
+type peer struct {
+	pendingCount int
+	// endedAt is the end of the last call, and failure is its error.
+	endedAt time.Time
+	failure error
+	// failureCount selects the address.
+	failureCount int
+	latency      time.Duration
+}
+
+func (p *peer) isAnswering() bool { return !p.endedAt.IsZero() && p.failure == nil }
+
+// sendFunc calls the node, and passes nil to done if it has stored the request.
+type sendFunc func(node recoverylog.Node, address string, done func(error))
+
+// delivery is one request on its way. It has no timeout.
+type delivery struct {
+	nodes recoverylog.NodeSet
+	send  sendFunc
+	// isReplaced, unless nil, selects the nodes that will never answer a seal again. They count towards the quorum
+	// if the others cannot form one, because every seal quorum still contains a node that has the request.
+	isReplaced func(recoverylog.Node) bool
+	complete   func()
+
+	states     map[recoverylog.TailID]callState
+	hedgeAt    time.Time
+	hedgeCount int
+}
+
+type callState int
+
+const (
+	callIdle callState = iota
+	callPending
+	callStored
+)
+
+func newSender(readClock func() time.Time, random *rand.Rand, locate func(recoverylog.Node) []string) *sender {
+	return &sender{readClock: readClock, random: random, locate: locate, peers: map[recoverylog.TailID]*peer{}}
+}
+
+func (s *sender) getPeer(node recoverylog.Node) *peer {
+	if s.peers[node.Tail] == nil {
+		s.peers[node.Tail] = &peer{}
+	}
+	return s.peers[node.Tail]
+}
+
+func (s *sender) isAnswering(node recoverylog.Node) bool { return s.getPeer(node).isAnswering() }
+
+func (s *sender) isNotFailing(node recoverylog.Node) bool { return s.getPeer(node).failure == nil }
+
+func (s *sender) startDelivery(started *delivery) {
+	started.states, started.hedgeAt = map[recoverylog.TailID]callState{}, s.readClock().Add(hedgeDelay)
+	s.current = started
+	s.extendDelivery(1)
+}
+
+// advance completes the current delivery, or starts its calls that are due.
+func (s *sender) advance() {
+	d := s.current
+	if d == nil {
+		return
+	}
+	isStored := func(node recoverylog.Node) bool { return d.states[node.Tail] == callStored }
+	if !d.nodes.IsWriteQuorum(isStored) {
+		extraCount := 0
+		if now := s.readClock(); !now.Before(d.hedgeAt) {
+			extraCount = 1 << min(d.hedgeCount, 4)
+			d.hedgeAt, d.hedgeCount = now.Add(hedgeDelay), d.hedgeCount+1
+		}
+		s.extendDelivery(extraCount)
+		mayStillStore := func(node recoverylog.Node) bool { return !isStored(node) && s.isNotFailing(node) }
+		isCovered := func(node recoverylog.Node) bool { return isStored(node) || d.isReplaced(node) }
+		if d.isReplaced == nil || slices.ContainsFunc(d.nodes.Nodes, mayStillStore) || !d.nodes.IsWriteQuorum(isCovered) {
+			return
+		}
+	}
+	s.current = nil
+	d.complete()
+}
+
+// extendDelivery calls nodes until a write quorum can be expected, and then extraCount more.
+func (s *sender) extendDelivery(extraCount int) {
+	d := s.current
+	isExpected := func(node recoverylog.Node) bool {
+		return d.states[node.Tail] == callStored || (d.states[node.Tail] == callPending && s.isNotFailing(node))
+	}
+	for {
+		isSufficient := d.nodes.IsWriteQuorum(isExpected)
+		if isSufficient && extraCount == 0 {
+			return
+		}
+		node, isFound := s.chooseNode(isExpected)
+		if !isFound {
+			return
+		}
+		if isSufficient {
+			extraCount--
+		}
+		d.states[node.Tail] = callPending
+		startedAt := s.readClock()
+		s.callNode(node, d.send, func(err error) {
+			if d.states[node.Tail] = callIdle; err == nil {
+				d.states[node.Tail] = callStored
+				peer := s.getPeer(node)
+				peer.latency += (s.readClock().Sub(startedAt) - peer.latency) / 4
+			}
+		})
+	}
+}
+
+// chooseNode prefers a node that works, then an idle one, then a domain with few calls, and then a fast node.
+func (s *sender) chooseNode(isExpected func(recoverylog.Node) bool) (chosen recoverylog.Node, isFound bool) {
+	d, now := s.current, s.readClock()
+	countsByDomain := map[int]int{}
+	for _, node := range d.nodes.Nodes {
+		if isExpected(node) {
+			countsByDomain[node.Domain]++
+		}
+	}
+	var bestRank [4]float64
+	for _, node := range d.nodes.Nodes {
+		peer := s.getPeer(node)
+		isBackingOff := peer.failure != nil && (peer.pendingCount > 0 || now.Sub(peer.endedAt) < retryDelay)
+		if d.states[node.Tail] != callIdle || peer.pendingCount >= maxCallsPerNode || isBackingOff {
+			continue
+		}
+		latency := float64(peer.latency+time.Millisecond) * (1 + (latencySpread-1)*s.random.Float64())
+		rank := [4]float64{0, float64(peer.pendingCount), float64(countsByDomain[node.Domain]), latency}
+		if peer.failure != nil {
+			rank[0] = 1
+		}
+		if !isFound || slices.CompareFunc(rank[:], bestRank[:], cmp.Compare) < 0 {
+			chosen, isFound, bestRank = node, true, rank
+		}
+	}
+	return chosen, isFound
+}
+
+// probeNodes calls the nodes that have been silent for probeInterval. That also lowers their latency, so that a
+// node which was slow gets another delivery in time.
+func (s *sender) probeNodes(nodes []recoverylog.Node, send sendFunc) {
+	for _, node := range nodes {
+		if peer := s.getPeer(node); peer.pendingCount == 0 && s.readClock().Sub(peer.endedAt) >= probeInterval {
+			peer.latency -= peer.latency / 16
+			s.callNode(node, send, func(error) {})
+		}
+	}
+}
+
+func (s *sender) callNode(node recoverylog.Node, send sendFunc, done func(error)) {
+	peer, addresses := s.getPeer(node), s.locate(node)
+	peer.pendingCount++
+	failureCount := peer.failureCount
+	send(node, addresses[failureCount%len(addresses)], func(err error) {
+		peer.pendingCount--
+		if peer.endedAt, peer.failure = s.readClock(), err; err != nil {
+			peer.failureCount = failureCount + 1
+		}
+		done(err)
+		s.advance()
+	})
+}
