@@ -7,7 +7,7 @@ set -euo pipefail
 output_directory=$(realpath -m "${1:-dist}")
 cd "$(dirname "$0")/.."
 
-release=$(sed -n 's/^const release = "\(.*\)"$/\1/p' cmd/photostore/version.go)
+release=$(sed -n 's/^\tRelease = "\(.*\)"$/\1/p' internal/cluster/model/format.go)
 name=photostore-$release-linux-$(go env GOARCH)
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -12,22 +13,51 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 )
 
 // secretFlags authenticate to a cluster.
 type secretFlags struct {
-	SecretFile string `required:"" env:"PHOTOSTORE_SECRET_FILE" type:"existingfile" placeholder:"FILE" help:"File that holds the cluster secret."`
+	SecretFile string    `required:"" env:"PHOTOSTORE_SECRET_FILE" type:"existingfile" placeholder:"FILE" help:"File that holds the cluster secret."`
+	ClusterID  clusterID `name:"cluster-id" env:"PHOTOSTORE_CLUSTER_ID" placeholder:"ID" help:"Refuse any other cluster, even if it has the same secret. Both init and status print the ID."`
 }
 
 func (f *secretFlags) loadCredentials() (*rpc.Credentials, error) {
-	return rpc.LoadCredentials(f.SecretFile)
+	credentials, err := rpc.LoadCredentials(f.SecretFile)
+	if err != nil {
+		return nil, err
+	}
+	return credentials.ForCluster(model.ClusterID(f.ClusterID)), nil
+}
+
+// clusterID is a flag value of 16 hexadecimal digits. An empty value is zero, which allows any cluster.
+type clusterID model.ClusterID
+
+func (id *clusterID) UnmarshalText(text []byte) error {
+	value, err := strconv.ParseUint(string(text), 16, 64)
+	if len(text) > 0 && (err != nil || value == 0 || len(text) != 16) {
+		return fmt.Errorf("%q is not a cluster ID, which has 16 hexadecimal digits", text)
+	}
+	*id = clusterID(value)
+	return nil
 }
 
 // clusterFlags locate a cluster and authenticate to it.
 type clusterFlags struct {
 	Meta []string `required:"" env:"PHOTOSTORE_META" placeholder:"HOST:PORT" help:"Addresses of the metadata nodes, comma-separated."`
 	secretFlags
+}
+
+// loadCredentials serves a command that calls the nodes of --meta directly. It fails if one is of another cluster.
+func (f *clusterFlags) loadCredentials() (*rpc.Credentials, error) {
+	credentials, err := f.secretFlags.loadCredentials()
+	if err != nil || f.ClusterID == 0 {
+		return credentials, err
+	}
+	client := metaclient.New(metaclient.Config{Addresses: f.Meta, Credentials: credentials})
+	defer client.Close()
+	return credentials, client.CheckAddressClusters(context.Background())
 }
 
 // connect returns a client of the metadata nodes, which the caller closes.
@@ -37,7 +67,7 @@ func (f *clusterFlags) connect() (*metaclient.Client, error) { return f.connectC
 func (f *clusterFlags) connectForObjects() (*metaclient.Client, error) { return f.connectClient(true) }
 
 func (f *clusterFlags) connectClient(followsMap bool) (*metaclient.Client, error) {
-	credentials, err := f.loadCredentials()
+	credentials, err := f.secretFlags.loadCredentials() // The client checks the cluster of each answer.
 	if err != nil {
 		return nil, err
 	}

@@ -39,6 +39,10 @@ func (c *initCommand) Run(ctx context.Context) error {
 		Settings: model.NewSettings(c.RepairDelay, c.GCGrace),
 	}
 	nextStep := fmt.Sprintf("start at least %d data nodes and a gateway", c.Replicas)
+	if c.Adopt == "" && c.ClusterID != 0 {
+		return errors.New("PHOTOSTORE_CLUSTER_ID or --cluster-id names an existing cluster, and init creates a new " +
+			"one; see `photostore restore` if its index is lost, or else unset it")
+	}
 	if c.Adopt != "" {
 		transport := rpc.NewClient(credentials)
 		defer transport.Close()
@@ -46,22 +50,30 @@ func (c *initCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("ask the data node at %s for its cluster: %w", c.Adopt, err)
 		}
+		if err := credentials.CheckCluster(described.Adoption.Cluster); err != nil {
+			return fmt.Errorf("--adopt %s: %w", c.Adopt, err)
+		}
 		command.PartitionCount, command.Adoption = described.PartitionCount, &described.Adoption
 		nextStep = "wait until `photostore status` lists every data node, and run `photostore finish-restore`"
 	}
 	config := metaclient.Config{Addresses: c.Meta, Credentials: credentials, Operator: getOperator()}
-	if err := metaclient.InitializeCluster(ctx, config, command); err != nil {
+	cluster, err := metaclient.InitializeCluster(ctx, config, command)
+	if err != nil {
 		return err
 	}
 	if c.JSON {
-		return printJSON(map[string]string{"access_key_id": key.ID, "secret_access_key": key.Secret})
+		return printJSON(map[string]string{
+			"cluster_id": cluster.FormatHex(), "access_key_id": key.ID, "secret_access_key": key.Secret,
+		})
 	}
 	// The output can be saved and sourced by a shell.
 	fmt.Printf(`# Created a cluster on %d metadata nodes. Next, %s.
+# Give this ID to every node and command, so that none uses another cluster.
+export PHOTOSTORE_CLUSTER_ID=%s
 # This access key owns every bucket, and its secret is not shown again.
 export AWS_ACCESS_KEY_ID=%s
 export AWS_SECRET_ACCESS_KEY=%s
-`, len(c.Meta), nextStep, key.ID, key.Secret)
+`, len(c.Meta), nextStep, cluster.FormatHex(), key.ID, key.Secret)
 	return nil
 }
 

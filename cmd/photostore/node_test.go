@@ -82,14 +82,6 @@ func TestRetirementIsDoneOnlyWhenTheNodeIsRetired(t *testing.T) {
 	require.True(t, isDone)
 }
 
-func TestStatusOfAnOldLeaderOmitsWhatItDoesNotReport(t *testing.T) {
-	status := newDegradedStatus()
-	status.Spread.VerifiedDomainCount, status.Spread.ExpectedDomainCount = 0, 0
-	var output strings.Builder
-	require.NoError(t, writeStatus(&output, status))
-	require.NotRegexp(t, "no verified copy|Space|Backup", output.String())
-}
-
 func TestRefusalOfAnOldNodeNamesTheUpgrade(t *testing.T) {
 	for _, message := range []string{
 		`no metadata leader answered in time: 127.0.0.1:1 does not serve the method "cluster.assess-stop"`,

@@ -9,6 +9,7 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/statusapi"
 )
 
 type openCommand struct {
@@ -46,11 +47,15 @@ func (c *openCommand) Run(ctx context.Context) error {
 
 // waitForFormat waits until the leader has upgraded an index that comes from an older backup to minFormat.
 func waitForFormat(ctx context.Context, client *metaclient.Client, minFormat model.Format) error {
-	return waitWithProgress(ctx, func() (indexquery.State, error) { return client.RefreshState(ctx) },
-		func(state indexquery.State) (string, bool, error) {
-			return fmt.Sprintf("the index has format %d; the leader raises it 10 s after every process runs this "+
-				"release, every metadata node is up and, unless a restore is unfinished, every data node that is "+
-				"down has started, retired or become dead", state.Format,
-			), state.Format >= minFormat, nil
+	return waitWithProgress(ctx, func() (*statusapi.Status, error) { return requestStatus(ctx, client) },
+		func(status *statusapi.Status) (string, bool, error) {
+			if status.Upgrade == nil {
+				return "", false, errOutdatedLeader
+			}
+			progress := "waiting for the format: " + formatReleases(status)
+			for _, blocker := range status.Upgrade.Blockers {
+				progress += fmt.Sprintf("; %s: %s", blocker.Name, blocker.Cause)
+			}
+			return progress, status.Upgrade.Format >= minFormat, nil
 		})
 }

@@ -17,6 +17,7 @@ import (
 	"photostore/internal/base/hugepages"
 	"photostore/internal/base/telemetry"
 	"photostore/internal/base/timerslack"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/data/datanode"
 	"photostore/internal/gateway"
@@ -63,6 +64,7 @@ func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(node
 		return err
 	}
 	defer node.telemetry.Close()
+	registerBuildMetric(node.telemetry.Registry)
 	node.logger.Info("starting", "version", formatVersion(),
 		"pid", os.Getpid(), "monitor_address", node.telemetry.Address.String())
 	if err := run(node); err != nil {
@@ -81,6 +83,7 @@ type metaCommand struct {
 	Reserve   byteSize `placeholder:"SIZE" help:"Free disk space below which new objects are refused. The default is 2% of the disk, from 512MiB to 16GiB."`
 
 	ErasureInterval time.Duration `default:"24h" help:"Time between the passes that remove deleted keys and metadata from the files."`
+	HoldFormat      model.Format  `env:"PHOTOSTORE_HOLD_FORMAT" placeholder:"N" help:"Keep the cluster in format N, so that the previous release can return, until photostore upgrade finalize."`
 	secretFlags
 	nodeFlags
 }
@@ -88,6 +91,10 @@ type metaCommand struct {
 func (c *metaCommand) Run(ctx context.Context) error {
 	if c.ErasureInterval <= 0 {
 		return fmt.Errorf("--erasure-interval is %v, expected a positive duration", c.ErasureInterval)
+	}
+	if c.HoldFormat != 0 && (c.HoldFormat < model.OldestServedFormat || c.HoldFormat > model.NewestFormat) {
+		return fmt.Errorf("--hold-format is %d, expected %d to %d",
+			c.HoldFormat, model.OldestServedFormat, model.NewestFormat)
 	}
 	advertiseAddress := cmp.Or(c.Advertise, c.Listen)
 	if err := checkAdvertisedAddress(advertiseAddress); err != nil {
@@ -103,7 +110,8 @@ func (c *metaCommand) Run(ctx context.Context) error {
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: advertiseAddress,
 			Credentials: node.credentials, CacheBytes: int64(c.CacheSize), ReserveBytes: uint64(c.Reserve),
 			MemoryBytes: int64(c.Memory), SetHeapLimit: debug.SetMemoryLimit, ErasureInterval: c.ErasureInterval,
-			Logger: node.logger, Metrics: node.telemetry.Registry, SetReadinessCheck: node.telemetry.SetReadinessCheck,
+			HeldFormat: c.HoldFormat, Logger: node.logger,
+			Metrics: node.telemetry.Registry, SetReadinessCheck: node.telemetry.SetReadinessCheck,
 		})
 	})
 }

@@ -87,6 +87,10 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 		gateways = append(gateways, selectText(gateway.IsUp, "up", selectText(status.IsLeaderNew, "unknown", "down")))
 	}
 	fmt.Fprintf(table, "Metadata\t%s; map epoch %d\n", strings.Join(metaNodes, ", "), status.Epoch)
+	if status.ClusterID != "" {
+		fmt.Fprintf(table, "Cluster ID\t%s\n", status.ClusterID)
+	}
+	fmt.Fprintf(table, "Release\t%s\n", formatReleases(status))
 	if backup := status.Backup; backup != nil {
 		age := time.Duration(backup.AgeSeconds) * time.Second
 		fmt.Fprintf(table, "Backup\t%s\n", selectText(backup.Exists, fmt.Sprint(age, " old"), "none"))
@@ -182,8 +186,6 @@ func formatSpread(status *statusapi.Status) string {
 	text := fmt.Sprintf("every object is in at least %d of %d %ss",
 		spread.VerifiedDomainCount, spread.FailureDomainCount, spread.FailureDomain)
 	switch {
-	case spread.ExpectedDomainCount == 0: // A leader of release 0.1.0 does not count the domains of the copies.
-		text = english.Plural(spread.FailureDomainCount, spread.FailureDomain, "")
 	case spread.VerifiedDomainCount == 0:
 		text = fmt.Sprintf("some objects have no verified copy in any of %d %ss",
 			spread.FailureDomainCount, spread.FailureDomain)

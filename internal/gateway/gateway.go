@@ -15,6 +15,7 @@ import (
 	"photostore/internal/cluster/keyring"
 	"photostore/internal/cluster/memberclock"
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/gateway/dataclient"
@@ -84,7 +85,9 @@ func Run(ctx context.Context, config Config) error {
 	defer heartbeats.Wait()
 	heartbeatCtx, stopHeartbeats := context.WithCancel(ctx)
 	defer stopHeartbeats()
-	status := statusapi.GatewayStatus{Name: config.Name, Address: cmp.Or(config.ListenAddress, config.TLSListenAddress)}
+	status := statusapi.GatewayStatus{
+		Name: config.Name, Address: cmp.Or(config.ListenAddress, config.TLSListenAddress), Release: model.Release,
+	}
 	heartbeats.Go(func() { clock.FollowMembers(heartbeatCtx, metadata) })
 	heartbeats.Go(func() { blobs.KeepConnections(heartbeatCtx) })
 	heartbeats.Go(func() {

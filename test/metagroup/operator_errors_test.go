@@ -39,7 +39,7 @@ func TestRefusedCommandsChangeNothingAndAreLogged(t *testing.T) {
 		require.DirExists(t, checkpoint)
 	})
 	t.Run("init", func(t *testing.T) {
-		require.NotZero(t, cluster.TryRun("init").ExitCode)
+		require.NotZero(t, cluster.TryRun("init", "--cluster-id=").ExitCode)
 		harness.WaitUntil(t, func() error {
 			if strings.Count(cluster.ReadLog("meta-1"), "action=Initialize") != 2 {
 				return os.ErrNotExist

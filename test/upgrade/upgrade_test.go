@@ -102,7 +102,8 @@ func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
 		if index == len(names)-1 {
 			time.Sleep(observationTime)
 		}
-		require.Equal(t, model.OldestServedFormat, readFormat(t, cluster), "the format while %v run the old release", names[index:])
+		require.Equal(t, model.OldestServedFormat, readFormat(t, cluster),
+			"the format while %v run the old release", names[index:])
 		t.Logf("upgrade %s", name)
 		cluster.Terminate(name)
 		if name == crashedMember {

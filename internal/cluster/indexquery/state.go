@@ -15,7 +15,7 @@ type State struct {
 	Floor model.Generation `cbor:"6,keyasint,omitempty"`
 	// ConfigVersion increases with every change to a bucket or an access key.
 	ConfigVersion uint64 `cbor:"7,keyasint,omitempty"`
-	// Format is zero in the answer of a member of release 0.1.0.
+	// Format is zero in the state that a data node remembers from its disk.
 	Format model.Format `cbor:"11,keyasint,omitempty"`
 	// SealingKey is the data key for new blobs. It is zero until a gateway has created the first.
 	SealingKey model.DataKeyID `cbor:"20,keyasint,omitempty"`

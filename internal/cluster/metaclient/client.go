@@ -97,7 +97,7 @@ func New(config Config) *Client {
 		Environment: networkEnvironment{c}, Session: model.DrawID(),
 		HasQuorumReads: config.FollowMap, Metrics: config.Metrics,
 	})
-	c.maxCachedDocumentBytes = config.MaxCachedDocumentBytes
+	c.maxCachedDocumentBytes, c.checkCluster = config.MaxCachedDocumentBytes, config.Credentials.CheckCluster
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "photostore_relayed_peers", Help: "Nodes that this process reaches only through another node.",
 	}, func() float64 { return float64(c.transport.CountRelayedPeers()) })

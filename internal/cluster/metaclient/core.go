@@ -11,6 +11,7 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/quorumread"
 )
 
@@ -63,6 +64,8 @@ type Core struct {
 	stateMutex    sync.Mutex
 	groupConflict atomic.Pointer[groupConflict]
 	config        atomic.Pointer[configCache]
+	// checkCluster is rpc.Credentials.CheckCluster, or nil.
+	checkCluster func(model.ClusterID) error
 	// maxCachedDocumentBytes is Config.MaxCachedDocumentBytes.
 	maxCachedDocumentBytes int64
 

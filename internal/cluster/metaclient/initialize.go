@@ -18,20 +18,27 @@ const (
 )
 
 // InitializeCluster creates a cluster on the running, empty metadata nodes at config.Addresses.
-// It waits for nodes that are still starting.
-func InitializeCluster(ctx context.Context, config Config, command indexcmd.Initialize) error {
+// It waits for nodes that are still starting. The ID is zero if the new cluster does not answer the request for it.
+func InitializeCluster(ctx context.Context, config Config, command indexcmd.Initialize) (model.ClusterID, error) {
 	addresses := config.Addresses
 	if len(addresses) == 0 {
-		return model.Errorf(model.CodeInvalidArgument, "no metadata address was given")
+		return 0, model.Errorf(model.CodeInvalidArgument, "no metadata address was given")
 	}
 	if err := waitForListeners(ctx, addresses); err != nil {
-		return err
+		return 0, err
 	}
 	transport := rpc.NewClient(config.Credentials)
 	defer transport.Close()
 	request := &wire.InitializeRequest{Addresses: addresses, Command: command}
 	_, err := wire.MethodInitialize.WithOperator(config.Operator).Call(ctx, transport, addresses[0], request)
-	return err
+	if err != nil {
+		return 0, err
+	}
+	client := New(config)
+	defer client.Close()
+	// The cluster exists, and the caller must still show its first access key.
+	state, _ := client.RefreshState(ctx)
+	return state.Cluster, nil
 }
 
 func waitForListeners(ctx context.Context, addresses []string) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -21,7 +22,7 @@ const seedProbeTimeout = time.Second
 const memberProbeTimeout = 100 * time.Millisecond
 
 // checkFirstState returns an error if an entry of Config.Addresses belongs to another group than state. Clusters
-// can share a secret, so nothing else says which one was meant. A probe needs no leader.
+// can share a secret, so only a configured ID says which one was meant. A probe needs no leader.
 func (c *Client) checkFirstState(state *indexquery.State) error {
 	if err := c.checkNotSuperseded(state); err != nil {
 		return err
@@ -118,8 +119,8 @@ func (c *Client) probeSeeds(
 	return reports, undecidedCount, conflicts
 }
 
-// CheckAddresses returns an error if the entries of Config.Addresses belong to two groups. It needs no leader, and
-// is for a caller that uses them without a read.
+// CheckAddresses returns an error if the entries of Config.Addresses belong to two groups, or fail
+// CheckAddressClusters. It needs no leader, and is for a caller that uses them without a read.
 func (c *Client) CheckAddresses(ctx context.Context) error {
 	seeds := c.router.seeds
 	reports := c.requestReports(ctx, seeds, seedProbeTimeout)
@@ -127,6 +128,20 @@ func (c *Client) CheckAddresses(ctx context.Context) error {
 	for index, report := range reports {
 		if report.Group != 0 && report.Group != reports[firstIndex].Group {
 			return newTwoGroupsError(seeds[index], seeds[firstIndex:firstIndex+1])
+		}
+	}
+	return c.checkSeedClusters(reports)
+}
+
+// CheckAddressClusters returns an error if an entry of Config.Addresses is not of the configured cluster.
+func (c *Client) CheckAddressClusters(ctx context.Context) error {
+	return c.checkSeedClusters(c.requestReports(ctx, c.router.seeds, seedProbeTimeout))
+}
+
+func (c *Client) checkSeedClusters(reports []wire.MemberReport) error {
+	for index, report := range reports {
+		if err := c.checkCluster(report.Cluster); err != nil {
+			return fmt.Errorf("%s: %w", c.router.seeds[index], err)
 		}
 	}
 	return nil

@@ -2,7 +2,6 @@ package metaclient
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -14,7 +13,6 @@ import (
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/rpc/rpctest"
 	"photostore/internal/cluster/wire"
-	"photostore/test/knownbug"
 )
 
 func TestSeedsOfTwoGroupsAreRefused(t *testing.T) {
@@ -26,7 +24,7 @@ func TestSeedsOfTwoGroupsAreRefused(t *testing.T) {
 				if group == 0 {
 					return nil, model.Errorf(model.CodeUnavailable, "empty")
 				}
-				state := indexquery.State{Format: model.NewestFormat, Cluster: model.ClusterID(group), Witness: model.Witness{Group: group}}
+				state := indexquery.State{Cluster: model.ClusterID(group), Witness: model.Witness{Group: group}}
 				return &wire.ReadResponse{State: state}, nil
 			})
 			wire.MethodRaftProbe.Handle(server, func(context.Context, *wire.MemberReport) (*wire.MemberReport, error) {
@@ -48,7 +46,7 @@ func TestSeedsOfTwoGroupsAreRefused(t *testing.T) {
 }
 
 // startClientWithStaleSeed returns a client with one entry of group 2, and two of group 1 that wait for isStarted.
-func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool) *Client {
+func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool, cluster model.ClusterID) *Client {
 	credentials := rpctest.NewCredentials(t)
 	var addresses []string
 	for _, group := range []uint64{1, 1, 2} {
@@ -60,7 +58,7 @@ func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool) *Client {
 		}
 		_, address := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
 			wire.MethodRead.Handle(server, func(_ context.Context, read *wire.ReadRequest) (*wire.ReadResponse, error) {
-				state := indexquery.State{Format: model.NewestFormat, Cluster: model.ClusterID(group), Witness: model.Witness{Group: group}}
+				state := indexquery.State{Cluster: model.ClusterID(group), Witness: model.Witness{Group: group}}
 				results := make([]indexquery.QueryResult, len(read.Queries))
 				for index := range results {
 					results[index].Error = model.Errorf(model.CodeNotFound, "no placement map")
@@ -73,7 +71,7 @@ func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool) *Client {
 		})
 		addresses = append(addresses, address)
 	}
-	client := New(Config{Addresses: addresses, Credentials: credentials, FollowMap: true})
+	client := New(Config{Addresses: addresses, Credentials: credentials.ForCluster(cluster), FollowMap: true})
 	t.Cleanup(client.Close)
 	return client
 }
@@ -81,27 +79,31 @@ func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool) *Client {
 func TestGroupIsRefusedOnceSilentSeedsAnswerForAnother(t *testing.T) {
 	t.Parallel()
 	var isStarted atomic.Bool
-	client := startClientWithStaleSeed(t, &isStarted)
+	client := startClientWithStaleSeed(t, &isStarted, 0)
 	_, state, err := client.QueryAll(t.Context(), nil)
 	require.NoError(t, err)
 	isStarted.Store(true)
 	require.Eventually(t, func() bool { return client.CheckLinearizableState(&state, &state) != nil },
 		5*requestTimeout, minRetryDelay)
 	require.ErrorContains(t, client.CheckLinearizableState(&state, &state), "two metadata groups")
-	quorumState := indexquery.State{Format: model.NewestFormat, Cluster: state.Cluster} // A quorum read has no witness.
+	quorumState := indexquery.State{Cluster: state.Cluster} // A quorum read has no witness.
 	require.False(t, client.observeQuorumResponse(&quorumread.Response{State: quorumState}))
 	_, _, err = client.QueryAll(t.Context(), nil)
 	require.Error(t, err)
 }
 
-// The client cannot tell this from a list in which two of three members have been replaced.
-func TestKnownBugStaleSeedSelectsItsGroupWhileTheOthersAreDown(t *testing.T) {
+// Without the ID, the client cannot tell this from a list in which two of three members have been replaced.
+func TestConfiguredIDRefusesAStaleSeedWhileTheOthersAreDown(t *testing.T) {
 	t.Parallel()
-	var violation error
-	if _, _, err := startClientWithStaleSeed(t, new(atomic.Bool)).QueryAll(t.Context(), nil); err == nil {
-		violation = errors.New("the group of the stale entry has answered")
-	}
-	knownbug.ExpectFailure(t, violation)
+	var isStarted atomic.Bool
+	client := startClientWithStaleSeed(t, &isStarted, 1)
+	_, _, err := client.QueryAll(t.Context(), nil)
+	require.Error(t, err)
+	require.Zero(t, client.GetState().Cluster)
+
+	_, state, err := startClientWithStaleSeed(t, &isStarted, 0).QueryAll(t.Context(), nil)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, state.Cluster, "the documented limit without an ID")
 }
 
 // The members of the replaced group are not fenced, as if they could not reach the restored one.
@@ -119,7 +121,7 @@ func TestGroupIsRefusedIfItsMemberHasANewerLineage(t *testing.T) {
 		// This opens the connection, which can outlast memberProbeTimeout on a busy host.
 		require.NoError(t, client.CheckAddresses(t.Context()))
 		return client.checkFirstState(&indexquery.State{
-			Format: model.NewestFormat, Cluster: 1, Lineage: 5, Witness: model.Witness{Group: 1}, Members: []string{address},
+			Cluster: 1, Lineage: 5, Witness: model.Witness{Group: 1}, Members: []string{address},
 		})
 	}
 	require.NoError(t, checkWithMember(wire.MemberReport{Group: 2, Cluster: 1, Lineage: 4}))
@@ -141,7 +143,7 @@ func TestFirstStateComesFromTheLeaderWithTheNewerMemberList(t *testing.T) {
 			})
 		})
 		return &indexquery.State{
-			Format: model.NewestFormat, Cluster: 1, Witness: model.Witness{Group: 1}, Leader: address, Members: []string{address},
+			Cluster: 1, Witness: model.Witness{Group: 1}, Leader: address, Members: []string{address},
 		}
 	}
 	rolledBack, current := startLeader(1), startLeader(20)

@@ -23,7 +23,7 @@ func (c *Core) ObserveState(state indexquery.State) {
 	c.stateMutex.Lock()
 	defer c.stateMutex.Unlock()
 	known := c.state.Load()
-	if checkSuccession(known, &state) != nil {
+	if c.CheckLinearizableState(known, &state) != nil {
 		return
 	}
 	state.Witness = known.Witness.Merge(state.Witness)
@@ -52,8 +52,13 @@ func checkSuccession(known, state *indexquery.State) error {
 	return nil
 }
 
-// CheckLinearizableState is checkSuccession for the answer to a read that carried known.Witness.
+// CheckLinearizableState returns an error unless state is of the configured cluster and may follow known.
 func (c *Core) CheckLinearizableState(known, state *indexquery.State) error {
+	if c.checkCluster != nil {
+		if err := c.checkCluster(state.Cluster); err != nil {
+			return err
+		}
+	}
 	if err := c.checkGroupConflict(state); err != nil {
 		return err
 	}

@@ -24,3 +24,10 @@ const (
 	// and a leader raises such an index first. Only stored data and replayed logs have an earlier format.
 	OldestServedFormat = Format4
 )
+
+const (
+	// Release is the version in CHANGELOG.md.
+	Release = "0.5.0-dev"
+	// PreviousRelease has OldestServedFormat. It is the only one that runs beside Release without naming itself.
+	PreviousRelease = "0.4.0"
+)

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 )
@@ -138,3 +139,11 @@ type Ack struct {
 
 // DrawID returns a random ID that is not zero, since zero stands for none.
 func DrawID() uint64 { return rand.Uint64() | 1 }
+
+// FormatHex returns the 16 hexadecimal digits by which operators name the cluster, or "" for zero.
+func (id ClusterID) FormatHex() string {
+	if id == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%016x", uint64(id))
+}

@@ -30,6 +30,24 @@ const (
 type Credentials struct {
 	clientConfig, serverConfig *tls.Config
 	secrets                    []string
+	// cluster is zero unless ForCluster has set it.
+	cluster model.ClusterID
+}
+
+// ForCluster returns credentials for only one of the clusters that may share the secret. Zero allows any.
+func (c *Credentials) ForCluster(cluster model.ClusterID) *Credentials {
+	limited := *c
+	limited.cluster = cluster
+	return &limited
+}
+
+// CheckCluster returns an error if ForCluster has named another cluster. Zero, as on an empty node, passes.
+func (c *Credentials) CheckCluster(cluster model.ClusterID) error {
+	if c.cluster == 0 || cluster == 0 || cluster == c.cluster {
+		return nil
+	}
+	return model.Errorf(model.CodeWrongCluster, "the node belongs to cluster %s, "+
+		"and PHOTOSTORE_CLUSTER_ID or --cluster-id is %s", cluster.FormatHex(), c.cluster.FormatHex())
 }
 
 // GetSecrets returns the trusted secrets, under which data disks wrap the data keys.

@@ -17,6 +17,14 @@ func IsFormatRefusal(err error) bool {
 	return err != nil && strings.Contains(err.Error(), upgradeAdvice)
 }
 
+// unknownMethodText is in the refusal of a method from a later release, for which no release has an error code.
+const unknownMethodText = "does not serve the method"
+
+// IsUnknownMethod reports whether err says that the server lacks the method.
+func IsUnknownMethod(err error) bool {
+	return err != nil && strings.Contains(err.Error(), unknownMethodText)
+}
+
 // OutdatedCall describes a call from a process that does not implement model.NewestFormat.
 type OutdatedCall struct {
 	Time time.Time

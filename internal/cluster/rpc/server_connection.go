@@ -98,7 +98,7 @@ func (c *serverConnection) dispatchRequest(frame stream.IncomingFrame) {
 	case refusal != nil:
 	case serve == nil:
 		refusal = model.Errorf(model.CodeUnavailable,
-			"%s does not serve the method %q", c.transport.LocalAddr(), frame.Method)
+			"%s "+unknownMethodText+" %q", c.transport.LocalAddr(), frame.Method)
 	case c.server.isDraining.Load():
 		refusal = model.Errorf(model.CodeUnavailable, "%s is shutting down", c.transport.LocalAddr())
 	case activeRequests > maxActiveRequests:

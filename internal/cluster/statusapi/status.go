@@ -24,6 +24,8 @@ const (
 // Status is the leader's report on the cluster. Its JSON form is the output of `status --json`,
 // and the JSON names are also the CBOR keys.
 type Status struct {
+	// ClusterID is the value for PHOTOSTORE_CLUSTER_ID.
+	ClusterID string `json:"cluster_id"`
 	// Leader is the name of the metadata leader.
 	Leader string      `json:"leader"`
 	Epoch  model.Epoch `json:"epoch"`
@@ -48,8 +50,10 @@ type Status struct {
 	Settings     SettingsStatus  `json:"settings"`
 	// Space is zero while fewer than N members have reported their capacity.
 	Space Space `json:"space"`
-	// Backup is nil in the report of a leader before release 0.3.0.
+	// Backup is nil only in the status of an outage.
 	Backup *Backup `json:"backup"`
+	// Upgrade is nil in the report of a leader of model.PreviousRelease.
+	Upgrade *Upgrade `json:"upgrade"`
 	// Traffic combines the gateways' reports.
 	Traffic Traffic `json:"traffic"`
 
@@ -118,15 +122,14 @@ type Spread struct {
 	FailureDomain      string `json:"failure_domain"`
 	FailureDomainCount int    `json:"failure_domain_count"`
 	// Every partition has verified copies in VerifiedDomainCount of them, and should in ExpectedDomainCount.
-	VerifiedDomainCount int     `json:"verified_domain_count"`
-	ExpectedDomainCount int     `json:"expected_domain_count"`
-	FullestNode         string  `json:"fullest_node"`
-	MaxBytesRatio       float64 `json:"max_bytes_ratio"`
-	MaxVnodeRatio       float64 `json:"max_vnode_ratio"`
-	EmptiestNode        string  `json:"emptiest_node"`
-	MinBytesRatio       float64 `json:"min_bytes_ratio"`
-	// Correction is empty in the report of a leader before release 0.3.0.
-	Correction Correction `json:"correction"`
+	VerifiedDomainCount int        `json:"verified_domain_count"`
+	ExpectedDomainCount int        `json:"expected_domain_count"`
+	FullestNode         string     `json:"fullest_node"`
+	MaxBytesRatio       float64    `json:"max_bytes_ratio"`
+	MaxVnodeRatio       float64    `json:"max_vnode_ratio"`
+	EmptiestNode        string     `json:"emptiest_node"`
+	MinBytesRatio       float64    `json:"min_bytes_ratio"`
+	Correction          Correction `json:"correction"`
 	// SurplusBytes is what the members store beyond the partitions that they hold, until collection deletes it.
 	SurplusBytes int64 `json:"surplus_bytes"`
 }
@@ -209,6 +212,9 @@ type DataNodeStatus struct {
 	BlobCount  int64  `json:"blobs"`
 	BlobBytes  int64  `json:"bytes"`
 
+	// Release is empty unless the node reports to the leader.
+	Release string `json:"release"`
+
 	ID           model.NodeID      `json:"id"`
 	Incarnation  model.Incarnation `json:"incarnation"`
 	Address      string            `json:"address"`
@@ -258,6 +264,8 @@ type MetaNodeStatus struct {
 	// Role is "leader", "follower" or "learner".
 	Role string `json:"role"`
 	IsUp bool   `json:"up"`
+	// Release is empty unless the node reports to the leader.
+	Release string `json:"release"`
 	// Problem, unless empty, is why a member that may be up cannot be relied on.
 	Problem string `json:"problem,omitempty"`
 	// LagEntries is the number of log entries by which the member trails the leader.
@@ -269,6 +277,8 @@ type GatewayStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	IsUp    bool   `json:"up"`
+	// Release is empty unless the node reports to the leader.
+	Release string `json:"release"`
 	// Traffic is zero while the gateway is down.
 	Traffic Traffic `json:"traffic"`
 }

@@ -63,7 +63,7 @@ type ListCopiesRequest struct {
 	DiskID       model.DiskID      `cbor:"1,keyasint"`
 	From         CopyPosition      `cbor:"2,keyasint"`
 	EndPartition model.PartitionID `cbor:"3,keyasint"`
-	// Limit, unless zero, bounds a page of MethodListRecords. Release 0.3.0 ignores it.
+	// Limit, unless zero, bounds a page of MethodListRecords.
 	Limit uint16 `cbor:"55,keyasint,omitempty"`
 }
 

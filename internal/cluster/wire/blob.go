@@ -46,7 +46,6 @@ type PutBlobRequest struct {
 	// empty while the cluster has format 1, whose data nodes refuse a request with one.
 	Descriptor []byte
 	// IsPreferredReader means that readers will ask this node first, so the blob belongs in its flash cache.
-	// It must be false until the cluster has model.Format3.
 	IsPreferredReader bool
 }
 
@@ -128,10 +127,10 @@ type GetBlobRequest struct {
 	Offset uint32
 	Length uint32
 	// MaxQueueTime, unless it is zero, makes the node answer CodeOverloaded at once if the read needs the disk
-	// and would wait longer for it. It must be zero until the cluster has model.Format3.
+	// and would wait longer for it.
 	MaxQueueTime time.Duration
 	// IsRedirected means that another node was asked first and will be again, so this one need not cache the
-	// blob. It must be false until the cluster has model.Format3.
+	// blob.
 	IsRedirected bool
 }
 

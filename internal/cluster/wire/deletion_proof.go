@@ -5,7 +5,7 @@ import (
 	"photostore/internal/cluster/rpc"
 )
 
-// The methods with which `check-erased` asks the nodes what they have erased. They need model.Format3.
+// The methods with which `check-erased` asks the nodes what they have erased.
 var (
 	// MethodEraseGarbage makes a data node compare its whole disk with the index. It returns once the
 	// bytes of the blobs that the index lacks have left the disk and the flash cache.

@@ -18,7 +18,7 @@ const GatewayTimeout = 3 * GatewayHeartbeatInterval
 // MethodGatewayHeartbeat reports a gateway to the leader, so that the status can show it.
 var MethodGatewayHeartbeat = rpc.Method[statusapi.GatewayStatus, GatewayHeartbeatReply]{Name: "gateway.heartbeat"}
 
-// GatewayHeartbeatReply is encoded as big-endian float32 values. It has none before release 0.3.0.
+// GatewayHeartbeatReply is encoded as big-endian float32 values.
 type GatewayHeartbeatReply struct{ WriteWeights ring.WriteWeights }
 
 // AppendBinary implements encoding.BinaryAppender.

@@ -32,17 +32,18 @@ type HeartbeatRequest struct {
 	// heartbeat (invariant I10).
 	Witness model.Witness `cbor:"20,keyasint,omitzero"`
 	// KnownEpoch is the epoch in the last reply to this process, and so proves that it was running then.
-	// Releases before 0.3.0 do not send it.
 	KnownEpoch *model.Epoch `cbor:"75,keyasint,omitempty"`
 	// IsAddressUnverified means that MethodCheckAddress has not succeeded yet, or keeps failing. The heartbeat
-	// then neither registers the node nor keeps it up. A leader of release 0.3.0 ignores the field.
+	// then neither registers the node nor keeps it up.
 	IsAddressUnverified bool `cbor:"76,keyasint,omitempty"`
-	// ReportLineage is the lineage for which Report.NeedsSalvage holds. Releases up to 0.3.0 do not send it.
+	// ReportLineage is the lineage for which Report.NeedsSalvage holds.
 	ReportLineage *model.Lineage `cbor:"78,keyasint,omitempty"`
 }
 
 // NodeReport is a data node's usage, health and background work.
 type NodeReport struct {
+	// Release is model.Release. model.PreviousRelease does not send it.
+	Release string `cbor:"560,keyasint,omitempty"`
 	// BlobCount and BlobBytes cover the stored blobs that are not deleted.
 	BlobCount     int64 `cbor:"1,keyasint,omitempty"`
 	BlobBytes     int64 `cbor:"2,keyasint,omitempty"`
@@ -85,7 +86,7 @@ type HeartbeatReply struct {
 	Assignment *ring.Assignment `cbor:"3,keyasint,omitempty"`
 	// Interval is the delay before the next heartbeat.
 	Interval time.Duration `cbor:"4,keyasint"`
-	// MaxNodeID is ring.Map.GetMaxNodeID. A leader of release 0.3.0 does not send it.
+	// MaxNodeID is ring.Map.GetMaxNodeID.
 	MaxNodeID model.NodeID `cbor:"55,keyasint,omitempty"`
 	// TailRelease is sent to a node that is no log node, once a segment covers every frame that it was sent as one.
 	// The node erases its frames, unless it has received a greater one meanwhile.

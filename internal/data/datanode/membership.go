@@ -75,7 +75,7 @@ func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 		BlobCount: usage.Blobs, BlobBytes: usage.Bytes,
 		CapacityBytes: usage.CapacityBytes, FreeBytes: usage.AvailableBytes,
 		CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount, Blockers: progress.Blockers,
-		BlockedCount: progress.BlockedCount, IsFull: usage.Full,
+		BlockedCount: progress.BlockedCount, IsFull: usage.Full, Release: model.Release,
 		NeedsSalvage: m.config.Reconciler.WillNeedSalvage(state.Lineage),
 		NeedsErasure: !progress.IsErasureSettled && usage.Failure == nil,
 	}

@@ -71,7 +71,7 @@ func newFixture(t require.TestingT, nodeCount int) *fixture {
 	require.NoError(t, err)
 	f := &fixture{
 		t: t, now: time.Unix(1e9, 0), source: rand.NewChaCha8([32]byte{}), placementMap: placementMap,
-		state:    indexquery.State{Format: model.NewestFormat, Cluster: 7, Lineage: 1, Generation: 20, Floor: 20 - model.GenerationsPerGrace},
+		state:    indexquery.State{Cluster: 7, Lineage: 1, Generation: 20, Floor: 20 - model.GenerationsPerGrace},
 		settings: model.Settings{GCGrace: testGrace, CollectionEnabled: true},
 		blobs:    map[model.BlobID]model.BlobRef{}, deletionLog: map[model.Generation][]model.BlobID{},
 	}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -96,6 +97,9 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 	}
 	if !node.Health.IsDown {
 		described.DiskUtilization, described.Flash = report.DiskUtilization, report.Flash
+	}
+	if !node.Health.IsDown && described.IsUsageKnown {
+		described.Release = cmp.Or(report.Release, model.PreviousRelease)
 	}
 	described.IsErasing = node.State == ring.NodeRetired && !node.Health.IsDown &&
 		(report.NeedsErasure || !described.IsUsageKnown)

@@ -73,13 +73,27 @@ func (n *node) buildStatus(ctx context.Context, runner *controller.Runner, _ *rp
 	if err := cmp.Or(n.group.ReadBarrier(ctx), n.checkIndexesAgree()); err != nil {
 		return nil, err
 	}
+	return n.assembleStatus(runner), nil
+}
+
+// buildLocalStatus returns nil unless this node leads. It does not confirm that with a majority.
+func (n *node) buildLocalStatus() *statusapi.Status {
+	if runner := n.controller.Load(); runner != nil {
+		return n.assembleStatus(runner)
+	}
+	return nil
+}
+
+func (n *node) assembleStatus(runner *controller.Runner) *statusapi.Status {
 	status := runner.BuildStatus()
+	status.ClusterID = n.index.GetState().Cluster.FormatHex()
 	status.Leader = n.group.GetStatus().LeaderName
 	status.MetaNodes = n.group.ListMembers()
 	status.Gateways = n.gateways.listGateways(time.Now(), n.index.ListGateways())
 	status.Mirrors = controller.DescribeMirrors(n.readMemberTime(), n.index.ListMirrors())
 	controller.Summarize(status)
-	return status, nil
+	n.upgrades.AddToStatus(status)
+	return status
 }
 
 func (n *node) assessStop(

@@ -22,7 +22,7 @@ type gatewayRegistry struct {
 }
 
 type gatewayReport struct {
-	traffic    statusapi.Traffic
+	status     statusapi.GatewayStatus
 	receivedAt time.Time
 }
 
@@ -32,7 +32,8 @@ func (r *gatewayRegistry) recordReport(status statusapi.GatewayStatus, now time.
 	if r.reports == nil {
 		r.reports = map[model.GatewayID]gatewayReport{}
 	}
-	r.reports[model.GatewayID{Name: status.Name, Address: status.Address}] = gatewayReport{status.Traffic, now}
+	status.IsUp, status.Release = true, cmp.Or(status.Release, model.PreviousRelease)
+	r.reports[model.GatewayID{Name: status.Name, Address: status.Address}] = gatewayReport{status, now}
 }
 
 // listGateways returns the gateways that are up, and as down the others in expected, in name order.
@@ -43,9 +44,8 @@ func (r *gatewayRegistry) listGateways(now time.Time, expected []model.GatewayID
 		return now.Sub(report.receivedAt) >= wire.GatewayTimeout
 	})
 	gateways := []statusapi.GatewayStatus{}
-	for id, report := range r.reports {
-		gateways = append(gateways,
-			statusapi.GatewayStatus{Name: id.Name, Address: id.Address, IsUp: true, Traffic: report.traffic})
+	for _, report := range r.reports {
+		gateways = append(gateways, report.status)
 	}
 	for _, id := range expected {
 		if _, isUp := r.reports[id]; !isUp {

@@ -40,7 +40,8 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		}
 		// The duties start from the whole committed state, which a new leader may not have applied.
 		if n.group.ReadBarrier(termCtx) != nil || n.index.GetMap() == nil ||
-			n.rollbacks.confirmAppliedTerm(termCtx) != nil || n.raiseStoredFormat(termCtx) != nil {
+			n.rollbacks.confirmAppliedTerm(termCtx) != nil ||
+			n.upgrades.RaiseStoredFormat(termCtx, n.group.Propose) != nil {
 			_ = wait.Sleep(ctx, maintenanceInterval) // The loop ends with ctx.
 			continue
 		}
@@ -53,7 +54,7 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		duties.Go(func() { term.runMaintenance(termCtx) })
 		duties.Go(func() { term.runGatewayUpdates(termCtx) })
 		duties.Go(func() { term.runProgressUpdates(termCtx, runner) })
-		duties.Go(func() { term.runFormatUpgrade(termCtx) })
+		duties.Go(func() { n.upgrades.Run(termCtx, term.client) })
 		<-termCtx.Done()
 		n.controller.Store(nil)
 		duties.Wait()

@@ -28,6 +28,7 @@ import (
 	"photostore/internal/meta/consensus"
 	"photostore/internal/meta/controller"
 	"photostore/internal/meta/index"
+	"photostore/internal/meta/upgrade"
 )
 
 // drainTimeout bounds the wait for requests in progress when the node stops.
@@ -47,6 +48,8 @@ type Config struct {
 	SetHeapLimit func(int64) int64
 	// ErasureInterval separates the passes that remove deleted keys and metadata from the files.
 	ErasureInterval time.Duration
+	// HeldFormat, unless zero, keeps the leader from raising the format above it.
+	HeldFormat model.Format
 	// ReserveBytes is consensus.Config.ReserveBytes.
 	ReserveBytes      uint64
 	Logger            *slog.Logger
@@ -77,6 +80,7 @@ type node struct {
 	witnesses  *witnessWriter
 	rollbacks  *rollbackCheck
 	clocks     clockHistory
+	upgrades   *upgrade.Runner
 }
 
 // Run serves until ctx ends or the disk fails. A leader hands over before it returns.
@@ -127,6 +131,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, n.index.Close()) }()
 
+	if err := config.Credentials.CheckCluster(n.index.GetState().Cluster); err != nil {
+		return fmt.Errorf("the index in %s: %w", config.Directory, err)
+	}
 	server := rpc.NewServer(config.Credentials, config.Logger)
 	n.group, err = consensus.Open(consensus.Config{
 		Name: config.Name, Address: config.AdvertiseAddress,
@@ -149,7 +156,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.server, n.witnesses = server, newWitnessWriter(n, relayClient)
 	n.rollbacks = newRollbackCheck(n, relayClient, config.AdvertiseAddress)
 	n.rollbacks.registerHandlers(server)
-	server.RequireFormat(func() model.Format { return n.index.GetState().Format })
+	n.upgrades = upgrade.NewRunner(n.index, server, n.group.ListMembers, config.HeldFormat, config.Logger)
 	server.ServeRelay(relayClient, memory.getRelayBytes())
 	server.SetReceiveBudget(memory.getArrivalBytes())
 	server.SetSendBudget(memory.getResponseBytes())
@@ -157,7 +164,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.registerQuorumReadHandler(server)
 	n.registerControllerHandlers(server)
 	controller.RegisterMirrorMetrics(config.Metrics, n.readMemberTime, n.index.ListMirrors)
-	config.Metrics.MustRegister(controller.NewCollector(n.controller.Load))
+	config.Metrics.MustRegister(controller.NewCollector(n.controller.Load), upgrade.NewCollector(n.buildLocalStatus))
 	config.SetReadinessCheck(n.group.CheckReady)
 
 	ctx, stop := context.WithCancelCause(ctx)

@@ -135,6 +135,7 @@ func (c *Cluster) ListEnvironment(layout *Layout) []string {
 		"S3_ENDPOINTS=" + strings.Join(endpoints, ","),
 		"PHOTOSTORE_META=" + strings.Join(layout.ListAddresses(RoleMeta, ""), ","),
 		"PHOTOSTORE_SECRET_FILE=" + c.GetSecretPath(),
+		layout.formatClusterVariable(),
 	}
 	if layout.Options.HTTPS {
 		var secureEndpoints []string
@@ -146,6 +147,9 @@ func (c *Cluster) ListEnvironment(layout *Layout) []string {
 	}
 	return variables
 }
+
+// formatClusterVariable has an empty value before the initialization, which overrides the ID of another cluster.
+func (l *Layout) formatClusterVariable() string { return "PHOTOSTORE_CLUSTER_ID=" + l.ClusterID }
 
 func (c *Cluster) writeJSON(name string, value any) error {
 	content, err := json.MarshalIndent(value, "", "  ")

@@ -106,6 +106,8 @@ type Layout struct {
 	Options         Options `json:"options"`
 	AccessKeyID     string  `json:"access_key_id"`
 	SecretAccessKey string  `json:"secret_access_key"`
+	// ClusterID is empty before the initialization, and if an earlier release did that.
+	ClusterID string `json:"cluster_id"`
 	// IsInitialized is set once the metadata group exists. It is never created again, whatever the
 	// metadata directories hold (invariant I8).
 	IsInitialized bool `json:"initialized"`

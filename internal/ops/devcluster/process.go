@@ -160,6 +160,7 @@ func (c *Cluster) startProcess(layout *Layout, node *Node) error {
 	command := exec.Command(c.Executable, c.listArguments(layout, node)...)
 	// The last value of a name counts, so the caller's environment overrides this one.
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(layout.getProcessorLimit(node.Role))}, os.Environ()...)
+	command.Env = append(command.Env, layout.formatClusterVariable())
 	command.Stdout, command.Stderr, command.ExtraFiles = log, log, []*os.File{lock}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if c.KillWithParent {

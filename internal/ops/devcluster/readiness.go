@@ -45,7 +45,8 @@ func (c *Cluster) initializeCluster(ctx context.Context, layout *Layout) error {
 	config := metaclient.Config{
 		Addresses: layout.ListAddresses(RoleMeta, ""), Credentials: credentials, Operator: "dev@localhost",
 	}
-	err = metaclient.InitializeCluster(ctx, config, *layout.buildInitializeCommand())
+	id, err := metaclient.InitializeCluster(ctx, config, *layout.buildInitializeCommand())
+	layout.ClusterID = id.FormatHex()
 	if err != nil {
 		for _, node := range layout.ListNodes(RoleMeta) {
 			err = errors.Join(err, c.checkRunning(node.Name))

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/base/buffer"
-	"photostore/internal/cluster/model"
 )
 
 func newTLSConfig(t testing.TB) *tls.Config {
@@ -30,7 +29,7 @@ func newTLSConfig(t testing.TB) *tls.Config {
 	trusted.AddCert(certificate)
 	return &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: privateKey}},
-		RootCAs:      trusted, ServerName: "test", NextProtos: ListProtocolNames(model.NewestFormat, model.NewestFormat), SessionTicketsDisabled: true,
+		RootCAs:      trusted, ServerName: "test", SessionTicketsDisabled: true,
 	}
 }
 

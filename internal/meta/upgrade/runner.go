@@ -1,0 +1,135 @@
+package upgrade
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	checkInterval = 500 * time.Millisecond
+	pollTimeout   = time.Second
+	logInterval   = time.Minute
+)
+
+// Index is the leader's own index.
+type Index interface {
+	GetState() indexquery.State
+	GetMap() *ring.Map
+	GetSettings() model.Settings
+	ListUnfilteredRules() map[string][]string
+}
+
+// Runner is the part of a metadata node that upgrades the cluster. It is safe for concurrent use.
+type Runner struct {
+	index       Index
+	server      *rpc.Server
+	listMembers func() []statusapi.MetaNodeStatus
+	logger      *slog.Logger
+	// lastReport is nil unless Run has made a check.
+	lastReport atomic.Pointer[report]
+}
+
+// NewRunner makes server report heldFormat to the leader, and refuse the processes that lack the format of index.
+// One that was stopped during the upgrade therefore cannot misread anything.
+func NewRunner(
+	index Index, server *rpc.Server, listMembers func() []statusapi.MetaNodeStatus, heldFormat model.Format,
+	logger *slog.Logger,
+) *Runner {
+	server.RequireFormat(func() model.Format { return index.GetState().Format })
+	wire.MethodDescribeRelease.Handle(server, func(context.Context, *rpc.Empty) (*wire.MemberRelease, error) {
+		return &wire.MemberRelease{Release: model.Release, HeldFormat: heldFormat}, nil
+	})
+	return &Runner{index: index, server: server, listMembers: listMembers, logger: logger}
+}
+
+// Run makes the checks of one term that this node leads. client commits to its own group.
+func (r *Runner) Run(ctx context.Context, client *metaclient.Client) {
+	defer r.lastReport.Store(nil)
+	var gate Gate
+	blockerLog := rate.Sometimes{Interval: logInterval}
+	checkedAt := time.Now()
+	wait.RunSteps(ctx, nil, func() time.Duration {
+		members, state := r.pollMembers(ctx, client.GetTransport()), r.index.GetState()
+		if len(members) == 0 {
+			return checkInterval // The term has ended, so no hold is known.
+		}
+		observed := Observation{
+			Format: state.Format, Members: members, Map: r.index.GetMap(),
+			IsRestoring: r.index.GetSettings().NeedsSalvage(state.Lineage),
+		}
+		since := checkedAt
+		checkedAt = time.Now()
+		if call := r.server.GetLastOutdatedCall(); !call.Time.Before(since) {
+			observed.OutdatedHost, _, _ = net.SplitHostPort(call.Peer.String()) // A TCP address has a port.
+		}
+		upgrade, mustRaise := gate.Check(observed)
+		r.lastReport.Store(&report{upgrade, members})
+		if mustRaise {
+			r.raiseFormat(ctx, client)
+		} else if len(upgrade.Blockers) > 0 {
+			blockerLog.Do(func() {
+				r.logger.Info("the cluster keeps its format", "format", upgrade.Format, "blockers", upgrade.Blockers)
+			})
+		}
+		return checkInterval
+	})
+}
+
+func (r *Runner) raiseFormat(ctx context.Context, client *metaclient.Client) {
+	if _, err := client.Commit(ctx, indexcmd.Command{UpgradeFormat: model.NewestFormat}); err != nil {
+		r.logger.Warn("cannot raise the cluster's format", "error", err)
+		return
+	}
+	r.logger.Info("raised the cluster's format", "format", model.NewestFormat)
+}
+
+func (r *Runner) pollMembers(ctx context.Context, transport *rpc.Client) []Member {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	nodes := r.listMembers()
+	members := make([]Member, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		if members[index].Name = node.Name; !node.IsUp {
+			continue
+		}
+		calls.Go(func() {
+			release, err := wire.MethodDescribeRelease.Call(ctx, transport, node.Address, &rpc.Empty{})
+			if err == nil {
+				members[index].MemberRelease = *release
+			} else if rpc.IsUnknownMethod(err) {
+				members[index].Release = model.PreviousRelease
+			}
+		})
+	}
+	calls.Wait()
+	return members
+}
+
+// AddToStatus sets the releases, the upgrade and its advice. The rest of status must be complete.
+func (r *Runner) AddToStatus(status *statusapi.Status) {
+	var current report
+	if last := r.lastReport.Load(); last != nil {
+		current = *last
+	}
+	if format := r.index.GetState().Format; current.upgrade.Format != format {
+		current.upgrade = describeFormat(format) // The next check is due.
+	}
+	current.addToStatus(status)
+}

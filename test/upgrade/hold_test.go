@@ -1,0 +1,100 @@
+package upgrade
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/statusapi"
+	"photostore/test/harness"
+)
+
+func waitForUpgradeState(
+	cluster *harness.Cluster, state statusapi.UpgradeState, blockers ...statusapi.UpgradeBlocker,
+) *statusapi.Status {
+	return cluster.WaitForStatus(func(status *statusapi.Status) error {
+		if upgrade := status.Upgrade; upgrade == nil || upgrade.State != state || !slices.Equal(upgrade.Blockers, blockers) {
+			return fmt.Errorf("the upgrade is %+v, expected %s with the blockers %v", upgrade, state, blockers)
+		}
+		return nil
+	})
+}
+
+func restartNodes(cluster *harness.Cluster, names ...string) {
+	for _, name := range names {
+		cluster.Terminate(name)
+		startUpgradedNode(cluster, name)
+	}
+}
+
+func TestHeldUpgradeCanBeRevertedAndThenFinalized(t *testing.T) {
+	cluster := startOldCluster(t)
+	currentBinary := cluster.Dev.Executable
+	names := cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway)
+	stored := createStoredVersions(t, cluster)
+	load := cluster.StartLoad(harness.LoadOptions{Rate: 50, Retries: 3})
+	hold := statusapi.UpgradeBlocker{Cause: statusapi.BlockerHold, Role: "meta", Name: "meta-3"}
+	upgradeWithHold := func() {
+		cluster.Dev.Executable = currentBinary
+		cluster.SetArguments(hold.Name, "--hold-format=4")
+		restartNodes(cluster, names...)
+		waitForUpgradeState(cluster, statusapi.UpgradeHeld, hold)
+		stored.putVersions(multiBlobSize)
+	}
+
+	upgradeWithHold()
+	require.Contains(t, cluster.Run("status"), "photostore upgrade finalize")
+	cluster.Dev.Executable = getOldBinary(t)
+	cluster.SetArguments(hold.Name)
+	restartNodes(cluster, hold.Name) // It must not be the last, or the others would have no hold and no old process.
+	restartNodes(cluster, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == hold.Name })...)
+	stored.putVersions(1000)
+	stored.requireVersions()
+	cluster.Run("member", "verify")
+	cluster.WaitForCleanFsck("--deep")
+
+	upgradeWithHold()
+	cluster.Run("upgrade", "finalize")
+	require.Equal(t, model.NewestFormat, readFormat(t, cluster))
+	load.WaitForRequests(100)
+	load.StopAndVerify()
+	stored.requireVersions()
+}
+
+func TestStatusNamesEachProcessThatBlocksTheUpgrade(t *testing.T) {
+	cluster := startOldCluster(t)
+	directory := filepath.Join(t.TempDir(), "archive")
+	archive := cluster.NewCommand(getOldBinary(t), "backup", "--follow", directory)
+	require.NoError(t, archive.Start())
+	t.Cleanup(func() { _ = archive.Wait() }) // The end of the test kills it.
+	require.Contains(t, cluster.Run("status"), "the leader runs 0.4.0")
+
+	restartNodes(cluster, "meta-1", "meta-2", "meta-3", "data-1", "data-2", "data-3", "gateway-1")
+	status := waitForUpgradeState(cluster, statusapi.UpgradeBlocked,
+		statusapi.UpgradeBlocker{Cause: statusapi.BlockerOutdated, Role: "data", Name: "data-4"},
+		statusapi.UpgradeBlocker{Cause: statusapi.BlockerOutdated, Role: "gateway", Name: "gateway-2"})
+	require.Contains(t, cluster.Run("status"), "run release 0.4.0: data-4, gateway-2")
+	require.Regexp(t, `data-3 +data +`+model.Release+`\s+data-4 +data +0\.4\.0`, cluster.Run("upgrade"))
+	require.EqualValues(t, 2, cluster.ReadMetric(status.Leader, "photostore_cluster_upgrade_blockers", "outdated"))
+	require.EqualValues(t, 1, cluster.ReadMetric("data-1", "photostore_build_info", model.Release))
+	require.Contains(t, cluster.TryRun("upgrade", "finalize").Stderr, "outdated or down")
+
+	restartNodes(cluster, "gateway-2")
+	cluster.Terminate("data-4")
+	anonymous := statusapi.UpgradeBlocker{Cause: statusapi.BlockerOutdated, Role: "other", Name: "127.0.0.1"}
+	waitForUpgradeState(cluster, statusapi.UpgradeBlocked,
+		statusapi.UpgradeBlocker{Cause: statusapi.BlockerDown, Role: "data", Name: "data-4"}, anonymous)
+	startUpgradedNode(cluster, "data-4")
+	cluster.CreateBucket("photos")
+	cluster.WaitUntilArchived(directory)
+	waitForUpgradeState(cluster, statusapi.UpgradeBlocked, anonymous)
+
+	require.NoError(t, archive.Process.Kill())
+	waitForUpgradeState(cluster, statusapi.UpgradeComplete)
+	cluster.Dev.Executable = getOldBinary(t)
+	require.Contains(t, cluster.TryRun("status").Stderr, "this process implements format 4: upgrade photostore")
+}
