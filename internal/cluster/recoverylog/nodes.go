@@ -27,6 +27,8 @@ type NodeSet struct {
 	// IsWide means that a write quorum has two nodes outside any one domain. A cold start then tolerates the loss of
 	// a domain and one more node.
 	IsWide bool `cbor:"500,keyasint,omitempty"`
+	// DomainLevel names the level of Node.Domain for the status.
+	DomainLevel string `cbor:"520,keyasint,omitempty"`
 }
 
 // NewNodeSet returns the set of nodes. It is wide if it keeps such a write quorum without any domain and any

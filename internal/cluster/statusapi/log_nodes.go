@@ -12,3 +12,27 @@ type Tail struct {
 	// Error, unless empty, is why the file takes no frames.
 	Error string `json:"error,omitempty"`
 }
+
+// LogNodes describes the data nodes that store the newest part of the recovery log.
+type LogNodes struct {
+	Nodes []LogNode `json:"nodes"`
+	// A change is acknowledged once QuorumSize nodes have synced it, in more than one FailureDomain.
+	QuorumSize    int    `json:"quorum"`
+	FailureDomain string `json:"failure_domain"`
+	// IsChanging means that the set is about to be replaced.
+	IsChanging bool `json:"changing"`
+	// WriteFailuresTolerated more nodes may fail while changes are acknowledged, and RestartFailuresTolerated while
+	// the metadata group can start unaided after a power loss. Each is -1 if too many have failed already.
+	WriteFailuresTolerated   int `json:"write_failures_tolerated"`
+	RestartFailuresTolerated int `json:"restart_failures_tolerated"`
+	// ExpectedFailuresTolerated is the smaller of the two when all nodes are up.
+	ExpectedFailuresTolerated int `json:"expected_failures_tolerated"`
+}
+
+// LogNode is one of LogNodes.
+type LogNode struct {
+	Name string `json:"name"`
+	// IsUp means that the node takes frames.
+	IsUp            bool `json:"up"`
+	HasLogDirectory bool `json:"log_dir"`
+}

@@ -33,6 +33,8 @@ type View struct {
 	State    indexquery.State
 	Map      *ring.Map
 	Settings model.Settings
+	// Log is nil before model.Format5.
+	Log *LogView
 	// ReadUsage copies the current digest of every partition.
 	ReadUsage func() []model.Digest
 	// ClockOffset is the time by which the index dates backups, minus the leader's.
@@ -58,10 +60,15 @@ type Controller struct {
 	copyRate rateEstimator
 	movement movementProgress
 	drift    driftMeasurement
+	logNodes logNodePlan
 }
 
 // New returns a controller that has received no heartbeat.
-func New() *Controller { return &Controller{detector: newFailureDetector()} }
+func New() *Controller {
+	return &Controller{
+		detector: newFailureDetector(), logNodes: logNodePlan{doubtfulUntil: map[model.DiskID]time.Duration{}},
+	}
+}
 
 // HandleHeartbeat records a heartbeat, and queues the node's registration if the map lacks it.
 func (c *Controller) HandleHeartbeat(view View, request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
@@ -74,7 +81,11 @@ func (c *Controller) HandleHeartbeat(view View, request *wire.HeartbeatRequest) 
 	if request.ReportLineage != nil && *request.ReportLineage < view.State.Lineage && request.Report.BlobCount > 0 {
 		request.Report.NeedsSalvage = true
 	}
-	return c.detector.recordHeartbeat(view, request)
+	reply, err := c.detector.recordHeartbeat(view, request)
+	if err == nil && view.Log != nil {
+		reply.TailRelease = view.Log.getTailRelease(request.Registration.Disk)
+	}
+	return reply, err
 }
 
 // Step returns the next change to propose, or nil. The caller calls it again when the proposal has
@@ -109,7 +120,8 @@ func (c *Controller) Step(now time.Time, view View) *ring.Change {
 	isPossibleSource := func(id model.NodeID) bool {
 		return len(c.summary.unavailable) > 0 && c.summary.placementMap.GetNode(id).Health.HasFailedDisk
 	}
-	if drained := slices.DeleteFunc(c.summary.listDrainedNodes(ring.NodeRetiring), isPossibleSource); len(drained) > 0 {
+	drained := slices.DeleteFunc(c.summary.listDrainedNodes(ring.NodeRetiring), isPossibleSource)
+	if drained = slices.DeleteFunc(drained, view.holdsNeededFrames); len(drained) > 0 {
 		return &ring.Change{FinishRetirement: drained}
 	}
 	// Salvage counts the replaced disks: repair has not copied the uploads that a restored index lacks.

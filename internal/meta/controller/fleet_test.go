@@ -9,6 +9,7 @@ import (
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/ring/ringtest"
 	"photostore/internal/cluster/statusapi"
@@ -31,6 +32,7 @@ type fakeNode struct {
 	knownEpoch         model.Epoch
 	copies             map[model.PartitionID]bool
 	isStopped, isStuck bool
+	tailRelease        *recoverylog.Position
 }
 
 // fakeFleet runs a controller against model data nodes on a simulated clock.
@@ -44,6 +46,7 @@ type fakeFleet struct {
 	usage      []model.Digest
 	// expectedCopyCount is checked for every partition after every step (promise P5).
 	expectedCopyCount int
+	logChangeCount    int
 }
 
 // newFleet returns a settled cluster with N=3 in which every partition holds data.
@@ -78,7 +81,10 @@ func (f *fakeFleet) getNodeID(number int) model.NodeID {
 
 func (f *fakeFleet) addNodes(registrations []ring.Registration) {
 	for _, registration := range registrations {
-		f.nodes = append(f.nodes, &fakeNode{registration: registration, copies: map[model.PartitionID]bool{}})
+		f.nodes = append(f.nodes, &fakeNode{
+			registration: registration, copies: map[model.PartitionID]bool{},
+			report: wire.NodeReport{Tail: &statusapi.Tail{ID: recoverylog.TailID(registration.Disk)}},
+		})
 	}
 }
 
@@ -143,6 +149,7 @@ func (f *fakeFleet) runStep() {
 			f.reconcileNode(node)
 		}
 	}
+	f.advanceLog()
 	for changeCount := 0; ; changeCount++ {
 		change := f.controller.Step(f.now, f.view)
 		if change == nil {
@@ -170,7 +177,7 @@ func (f *fakeFleet) sendHeartbeat(node *fakeNode) {
 	}
 	reply, err := f.controller.HandleHeartbeat(f.view, request)
 	require.NoError(f.t, err)
-	node.knownEpoch = f.view.Map.GetEpoch()
+	node.knownEpoch, node.tailRelease = f.view.Map.GetEpoch(), reply.TailRelease
 	if reply.Assignment != nil {
 		node.assignment = reply.Assignment
 	}

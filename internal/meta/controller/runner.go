@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
@@ -21,6 +22,10 @@ type Cluster interface {
 	GetView() View
 	// ProposeChange returns nil once GetView reflects the change.
 	ProposeChange(ctx context.Context, change *ring.Change) error
+	// GetLogView returns View.Log.
+	GetLogView() *LogView
+	// ProposeLogNodes returns nil once GetLogView reflects the change.
+	ProposeLogNodes(ctx context.Context, command *indexcmd.SetLogNodes) error
 }
 
 // Runner drives a Controller with the real clock for one term of leadership.
@@ -38,13 +43,37 @@ func NewRunner(cluster Cluster, logger *slog.Logger) *Runner {
 // Run proposes the controller's changes, one at a time, until ctx ends.
 func (r *Runner) Run(ctx context.Context) {
 	wait.RunSteps(ctx, nil, func() time.Duration {
-		view := r.cluster.GetView()
+		view := r.getView()
+		if command := r.controller.PlanLogNodes(view); command != nil {
+			r.proposeLogNodes(ctx, command)
+			view = r.getView()
+		}
 		change := r.controller.Step(time.Now(), view)
 		if change != nil && r.proposeChange(ctx, view.Map, change) {
 			return 0
 		}
 		return StepInterval
 	})
+}
+
+func (r *Runner) getView() View {
+	view := r.cluster.GetView()
+	view.Log = r.cluster.GetLogView()
+	return view
+}
+
+func (r *Runner) proposeLogNodes(ctx context.Context, command *indexcmd.SetLogNodes) {
+	proposalContext, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	var names []string
+	for _, node := range command.Nodes.Nodes {
+		names = append(names, node.Name)
+	}
+	if err := r.cluster.ProposeLogNodes(proposalContext, command); err == nil {
+		r.logger.Info("log nodes changed", "data_nodes", names, "failure_domain", command.Nodes.DomainLevel)
+	} else if ctx.Err() == nil {
+		r.logger.Warn("change of the log nodes failed", "error", err)
+	}
 }
 
 // proposeChange reports whether the map has advanced.
@@ -74,7 +103,7 @@ func (r *Runner) proposeChange(ctx context.Context, before *ring.Map, change *ri
 
 // HandleHeartbeat serves wire.MethodHeartbeat.
 func (r *Runner) HandleHeartbeat(request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
-	return r.controller.HandleHeartbeat(r.cluster.GetView(), request)
+	return r.controller.HandleHeartbeat(r.getView(), request)
 }
 
 // GetWriteWeights calls Controller.GetWriteWeights.
@@ -82,15 +111,15 @@ func (r *Runner) GetWriteWeights() ring.WriteWeights { return r.controller.GetWr
 
 // BuildStatus calls Controller.BuildStatus for the present.
 func (r *Runner) BuildStatus() *statusapi.Status {
-	return r.controller.BuildStatus(time.Now(), r.cluster.GetView())
+	return r.controller.BuildStatus(time.Now(), r.getView())
 }
 
 // GetMovementVnodes calls Controller.GetMovementVnodes for the present.
 func (r *Runner) GetMovementVnodes() int {
-	return r.controller.GetMovementVnodes(time.Now(), r.cluster.GetView())
+	return r.controller.GetMovementVnodes(time.Now(), r.getView())
 }
 
 // PreviewChange serves wire.MethodPreviewChange.
 func (r *Runner) PreviewChange(change *ring.Change) (*statusapi.Preview, error) {
-	return r.controller.PreviewChange(r.cluster.GetView(), change)
+	return r.controller.PreviewChange(r.getView(), change)
 }

@@ -1,0 +1,120 @@
+package controller_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/meta/controller"
+)
+
+// newLoggingFleet returns a fleet that has its first log nodes.
+func newLoggingFleet(t *testing.T, nodeCount, rackCount int) *fakeFleet {
+	f := newFleet(t, 16, newRackedRegistrations(nodeCount, rackCount))
+	f.view.Log = &controller.LogView{}
+	f.runFor(time.Second)
+	require.Equal(t, 1, f.logChangeCount)
+	return f
+}
+
+// advanceLog stores one entry if the running nodes can, and commits the controller's next log nodes.
+func (f *fakeFleet) advanceLog() {
+	log := f.view.Log
+	if log == nil {
+		return
+	}
+	isRunning := func(node recoverylog.Node) bool { return !f.getNode(int(node.Disk)).isStopped }
+	if set := log.GetSetAfter(log.StoredIndex); len(set.Nodes) == 0 || set.IsWriteQuorum(isRunning) {
+		log.StoredIndex++
+	}
+	if command := f.controller.PlanLogNodes(f.view); command != nil {
+		require.Equal(f.t, log.ChangedAt, command.Replaces)
+		require.LessOrEqual(f.t, log.ChangedAt, log.StoredIndex)
+		log.LogNodes = indexcmd.LogNodes{
+			Current: command.Nodes, ChangedAt: log.StoredIndex + 1, Former: log.Current, FormerChangedAt: log.ChangedAt,
+		}
+		f.logChangeCount++
+	}
+}
+
+func (f *fakeFleet) listLogNodes() (numbers []int) {
+	for _, node := range f.view.Log.Current.Nodes {
+		numbers = append(numbers, int(node.Disk))
+	}
+	return numbers
+}
+
+func TestImpairedLogNodeIsReplacedOnce(t *testing.T) {
+	for name, impair := range map[string]func(node *fakeNode, isImpaired bool){
+		"down": func(node *fakeNode, isImpaired bool) { node.isStopped = isImpaired },
+		"slow": func(node *fakeNode, isImpaired bool) { node.report.IsSlow = isImpaired },
+		"failed file": func(node *fakeNode, isImpaired bool) {
+			node.report.Tail.Error = map[bool]string{true: "input/output error"}[isImpaired]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLoggingFleet(t, 15, 3)
+			require.Len(t, f.listLogNodes(), 12)
+			number := f.listLogNodes()[0]
+			f.getNode(number).report.Tail.HasLogDirectory = name != "slow" // It is the better node whenever it works.
+			for round := range 8 {
+				impair(f.getNode(number), round%2 == 0)
+				f.runFor(5 * time.Second)
+				require.NotContains(t, f.listLogNodes(), number)
+			}
+			require.Equal(t, 2, f.logChangeCount)
+			f.runFor(2 * time.Minute)
+			require.Equal(t, name != "slow", slices.Contains(f.listLogNodes(), number))
+		})
+	}
+}
+
+func TestLogNodeWithANewFileIsNamedByIt(t *testing.T) {
+	f := newLoggingFleet(t, 3, 1)
+	f.getNode(2).report.Tail.ID = 99
+	f.runFor(time.Second)
+	require.Equal(t, []int{1, 3, 2}, f.listLogNodes())
+	require.EqualValues(t, 99, f.view.Log.Current.Nodes[2].Tail)
+}
+
+func TestSmallClusterKeepsALogNodeUntilItIsDead(t *testing.T) {
+	f := newLoggingFleet(t, 6, 6)
+	f.stopNodes(1)
+	f.controller = controller.New()
+	f.runFor(repairDelay / 2)
+	require.Len(t, f.listLogNodes(), 6)
+	f.runFor(repairDelay)
+	require.Equal(t, []int{2, 3, 4, 5, 6}, f.listLogNodes())
+}
+
+func TestRetirementWaitsUntilASegmentCoversTheNodesFrames(t *testing.T) {
+	f := newLoggingFleet(t, 6, 6)
+	f.view.Log.SegmentEnd = f.view.Log.StoredIndex
+	id := f.getNodeID(1)
+	f.applyChange(ring.Change{Retire: []model.NodeID{id}})
+	f.runFor(time.Minute)
+	require.NotContains(t, f.listLogNodes(), 1)
+	require.Zero(t, f.getStatus().DataNodes[0].VnodeCount+f.getStatus().DataNodes[0].RetainedVnodes)
+	require.Equal(t, ring.NodeRetiring, f.view.Map.GetNode(id).State)
+	require.Nil(t, f.getNode(1).tailRelease)
+
+	f.view.Log.SegmentEnd = f.view.Log.ChangedAt
+	f.runFor(time.Second)
+	require.Equal(t, ring.NodeRetired, f.view.Map.GetNode(id).State)
+	require.Equal(t, &recoverylog.Position{Index: uint64(f.view.Log.SegmentEnd)}, f.getNode(1).tailRelease)
+	require.Nil(t, f.getNode(2).tailRelease)
+}
+
+func (f *fakeFleet) GetLogView() *controller.LogView { return f.view.Log }
+
+func (f *fakeFleet) ProposeLogNodes(context.Context, *indexcmd.SetLogNodes) error {
+	return errors.ErrUnsupported
+}
