@@ -39,9 +39,6 @@ const scopesPerGeneration = 1 << 18
 type Timing struct {
 	Arrivals []Arrival `cbor:"1,keyasint,omitempty"`
 	Claims   []Claim   `cbor:"2,keyasint,omitempty"`
-	// A leader of a release before 0.4.0 ignores the remaining fields.
-	SignedChanges []SignedChange `cbor:"3,keyasint,omitempty"`
-	LateCommands  []LateCommand  `cbor:"4,keyasint,omitempty"`
 }
 
 // Arrival says that a request which changes Scope had arrived Age before the attempt was sent.
@@ -66,7 +63,6 @@ type Table struct {
 	current, previous generation
 	// horizon bounds the arrivals that neither generation has.
 	horizon time.Duration
-	dates   signingDates
 }
 
 type generation struct {
@@ -78,13 +74,13 @@ type generation struct {
 // The earlier that is, the more of the requests that waited for an election can be exempted.
 func (t *Table) BeginTerm(term uint64, origin time.Time) {
 	if t.clock.term != term || t.clock.origin.IsZero() {
-		*t = Table{clock: Clock{term, origin}, dates: t.dates}
+		*t = Table{clock: Clock{term, origin}}
 	}
 }
 
 // AdmitBatch returns the encoded batch to propose, and the clock for the response. The caller passes
-// every batch that it proposes in the Raft term, in log order. timing is nil for a client of a release
-// before 0.3.0.
+// every batch that it proposes in the Raft term, in log order. Without timing, any key may have been
+// changed by a request that has only just arrived.
 func (t *Table) AdmitBatch(term uint64, now time.Time, batch []byte, timing *Timing) ([]byte, Clock) {
 	t.BeginTerm(term, now)
 	elapsed := t.clock.Read(now).Elapsed

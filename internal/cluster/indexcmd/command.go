@@ -113,6 +113,9 @@ type Command struct {
 	// AccessKey may accompany any command, which then fails unless that key still exists. It needs model.Format4.
 	AccessKey AccessKeyRef `cbor:"110,keyasint,omitzero"`
 
+	// Attempt may accompany the command of a signed S3 request. It needs model.Format5.
+	Attempt *Attempt `cbor:"600,keyasint,omitempty"`
+
 	// FirstDataKey may accompany an Initialize or an UpgradeFormat to model.Format4, which then adds it unless the
 	// index has a data key. No copy of the index in the new format then precedes that key.
 	FirstDataKey *model.DataKey `cbor:"160,keyasint,omitempty"`

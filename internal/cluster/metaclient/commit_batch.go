@@ -1,9 +1,6 @@
 package metaclient
 
 import (
-	"errors"
-	"slices"
-
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
@@ -61,11 +58,7 @@ func (c *Core) FinishBatch(batch *CommitBatch, attempts LeaderAttempts, response
 	if err == nil && response.LeaderTime.Term != 0 {
 		reading = &clockReading{response.LeaderTime, c.environment.ReadMonotonicClock()}
 	}
-	var supersededPositions []int
-	if err == nil {
-		supersededPositions = response.SupersededPositions
-	}
-	c.releaseBatch(batch, c.completeProposals(batch, result, reading, supersededPositions, err))
+	c.releaseBatch(batch, c.completeProposals(batch, result, reading, err))
 }
 
 func (c *Core) releaseBatch(batch *CommitBatch, retries []*Proposal) {
@@ -83,7 +76,7 @@ func (c *Core) releaseBatch(batch *CommitBatch, retries []*Proposal) {
 
 // completeProposals completes the batch's proposals, except those that it returns to be sent again.
 func (c *Core) completeProposals(
-	batch *CommitBatch, result *indexcmd.BatchResult, reading *clockReading, supersededPositions []int, err error,
+	batch *CommitBatch, result *indexcmd.BatchResult, reading *clockReading, err error,
 ) []*Proposal {
 	built, sent, retries := batch.built, batch.sent, batch.postponed
 	if model.CodeOf(err) == model.CodeConflict {
@@ -103,11 +96,11 @@ func (c *Core) completeProposals(
 		switch {
 		case outcome.Error != nil && outcome.Error.Code == model.CodeBatchFull:
 			retries = append(retries, pending)
+		case outcome.Error != nil && outcome.Error.Message == indexcmd.ErrSuperseded.Message:
+			c.delayedConflicts.Inc()
+			pending.complete(outcome)
 		case outcome.Error == nil || outcome.Error.Code != model.CodeConflict:
 			pending.complete(outcome)
-		case slices.Contains(supersededPositions, index):
-			c.delayedConflicts.Inc()
-			pending.complete(indexcmd.CommandResult{Error: errSuperseded})
 		case pending.recordConflict(reading), pending.startBackdating():
 			c.conflicts.Inc()
 			retries = append(retries, pending)
@@ -127,7 +120,7 @@ func (c *Core) dropAbandonedProposals(proposals []*Proposal, newest *indexquery.
 	now := c.environment.ReadMonotonicClock()
 	for _, pending := range proposals {
 		err := pending.checkClient()
-		if err == nil || errors.Is(err, ErrPaused) {
+		if err == nil {
 			err = c.assignKnownIndex(pending, newest, now)
 		}
 		if err != nil {
@@ -149,6 +142,9 @@ func (c *Core) buildBatch(batch *CommitBatch, proposals []*Proposal, known *inde
 	}
 	for position, pending := range proposals {
 		built.Commands = append(built.Commands, pending.command)
+		if known.Format >= model.Format5 {
+			built.Commands[position].Attempt = c.describeAttempt(pending)
+		}
 		if pending.isDelayed {
 			built.DelayedKnownIndexes[position] = pending.knownIndex
 		}

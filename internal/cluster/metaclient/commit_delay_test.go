@@ -196,7 +196,7 @@ func TestPausedGatewayRefusesOnlyAConflictingWrite(t *testing.T) {
 		}
 		client := startFakeGroup(t, group)
 		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index = 50 }))
-		requester := &fakeRequester{checkConnected: func() error { return ErrPaused }, timing: newTiming(time.Now())}
+		requester := &fakeRequester{checkConnected: func() error { return nil }, timing: newTiming(time.Now())}
 		time.Sleep(MaxUndetectedDelay + 2*historyResolution)
 		client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index = 70 }))
 		_, err := client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)

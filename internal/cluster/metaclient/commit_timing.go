@@ -26,7 +26,6 @@ func (c *Core) DescribeTiming(batch *CommitBatch) *arrivals.Timing {
 		for _, scope := range scopes {
 			timing.Arrivals = append(timing.Arrivals, arrivals.Arrival{Scope: scope, Age: now.Sub(pending.arrivedAt)})
 		}
-		c.describeSigning(timing, position, pending, scopes)
 		if reading := pending.conflictReading; reading != nil {
 			timing.Claims = append(timing.Claims, arrivals.Claim{
 				Position: position, Scopes: pending.listOverwrittenScopes(),

@@ -1,13 +1,6 @@
 package metaclient
 
-import (
-	"errors"
-	"time"
-)
-
-// ErrPaused is a result of Requester.CheckConnected that drops no command. The pause counts as delay, so
-// the command fails only if it may undo a later one.
-var ErrPaused = errors.New("the gateway was paused while the request was waiting")
+import "time"
 
 // Requester is the S3 client on whose behalf a command is committed (invariant I6).
 type Requester interface {

@@ -34,17 +34,26 @@ func getProcessorTime(b *testing.B) time.Duration {
 
 // BenchmarkApply writes new keys. An operation is one object; cpu-ns/op includes compactions.
 func BenchmarkApply(b *testing.B) {
-	for _, batchSize := range []int{4, 256} {
-		b.Run(fmt.Sprint("batch of ", batchSize), func(b *testing.B) {
-			f := newDiskFixture(b)
+	for _, load := range []struct {
+		batchSize int
+		isSigned  bool
+	}{{4, false}, {4, true}, {256, false}, {256, true}} {
+		b.Run(fmt.Sprintf("batch of %d, signed %t", load.batchSize, load.isSigned), func(b *testing.B) {
+			f, batchSize := newDiskFixture(b), load.batchSize
 			bucket := f.createBucket(model.Bucket{Name: "photos"})
 			var proposals []model.Proposal
 			for sequence := range uint64(b.N/batchSize + 1) {
 				batch := f.buildBatch()
 				batch.Session, batch.Sequence, batch.AckedSequence = 1, sequence+1, sequence
 				for range batchSize {
-					batch.Commands = append(batch.Commands,
-						f.buildPut(bucket, fmt.Sprintf("users/%016x/%016x.jpg", f.random.Uint64(), f.random.Uint64())))
+					put := f.buildPut(bucket, fmt.Sprintf("users/%016x/%016x.jpg", f.random.Uint64(), f.random.Uint64()))
+					if load.isSigned {
+						put.Attempt = &indexcmd.Attempt{
+							Scopes: []uint64{f.random.Uint64()}, SignedAt: 1_800_000_000,
+							Fingerprint: f.random.Uint32(), Call: f.random.Uint64(), Number: 1,
+						}
+					}
+					batch.Commands = append(batch.Commands, put)
 				}
 				proposals = append(proposals, model.Proposal{
 					Index: batch.KnownIndex + 1 + model.LogIndex(sequence), Data: codec.Marshal(batch),

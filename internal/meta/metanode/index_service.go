@@ -93,11 +93,9 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 	defer cancel()
 	placementMap := n.index.GetMap()
 	var clock arrivals.Clock
-	var supersededPositions []int
 	result, _, err := n.group.ProposeInOrder(ctx, func(term uint64, logGrewAt time.Time) (batch []byte) {
 		n.arrivals.BeginTerm(term, logGrewAt)
 		batch, clock = n.arrivals.AdmitBatch(term, time.Now(), request.Batch, request.Timing)
-		batch, supersededPositions = n.arrivals.RefuseSuperseded(batch, request.Timing)
 		return batch
 	})
 	if request.Operator != "" {
@@ -119,7 +117,6 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 	}
 	return &wire.CommitResponse{
 		State: n.addGroupStatus(n.index.GetState()), Result: result, LeaderTime: clock.Read(time.Now()),
-		SupersededPositions: supersededPositions,
 	}, nil
 }
 

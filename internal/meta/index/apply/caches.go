@@ -20,6 +20,8 @@ type Caches struct {
 	gaps        rows.HistoryGaps
 	// backdatableUploads has every row of rows.TableBackdatable, and may have active uploads that lost theirs.
 	backdatableUploads map[indexcmd.ObjectKey][]model.UploadID
+	// retryExpiries has the period from which no call of a slot has a current row in rows.TableRetry.
+	retryExpiries []uint32
 }
 
 // LoadCaches reads the caches from the rows. LoadRecentBlobs must follow for each partition.
@@ -33,6 +35,10 @@ func LoadCaches(reader *rows.Reader, stored *rows.Header, blobFilterBytes int64)
 		gaps:          rows.HistoryGaps{},
 
 		backdatableUploads: map[indexcmd.ObjectKey][]model.UploadID{},
+		retryExpiries:      make([]uint32, retrySlotCount),
+	}
+	for key := range reader.ScanPrefix(rows.TableRetry.EncodePrefix()) {
+		loaded.cacheRetry(rows.DecodeRetryKey(key))
 	}
 	for key := range reader.ScanPrefix(rows.TableBackdatable.EncodePrefix()) {
 		upload := rows.DecodeUploadRef(key)

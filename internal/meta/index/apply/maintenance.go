@@ -109,6 +109,7 @@ func (t *Transaction) startGeneration() {
 	t.GenerationStart = t.Uptime
 	t.trimDeletionLog()
 	t.trimRecentChanges()
+	t.trimAttempts()
 }
 
 func (t *Transaction) recordGenerationEnd() {

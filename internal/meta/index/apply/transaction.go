@@ -213,7 +213,7 @@ func (t *Transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch)
 		if deadlineIndex, isRaised := batch.DeadlineIndexes[i]; isRaised {
 			t.batch.deadlineIndex = deadlineIndex
 		}
-		result, err := t.applyCommand(&batch.Commands[i])
+		result, err := t.applyAttempt(&batch.Commands[i])
 		if err != nil {
 			result = indexcmd.CommandResult{Error: model.ClassifyError(err)}
 			t.Statistics.Rejections = append(t.Statistics.Rejections, result.Error.Code)

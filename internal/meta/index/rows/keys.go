@@ -31,6 +31,8 @@ const (
 	TableResult       Table = 'R'
 	TableChange       Table = 'C'
 	TableRecentChange Table = 'c'
+	TableSignedChange Table = 'i'
+	TableRetry        Table = 'j'
 
 	TableBlob            Table = 'b'
 	TablePendingDeletion Table = 'd'

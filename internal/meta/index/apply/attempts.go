@@ -1,0 +1,126 @@
+package apply
+
+import (
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
+)
+
+// The attempt rule (invariant I6). A request that has waited in a proxy or in the network looks new at its
+// gateway. But its client has signed it, and may have numbered it. It is refused if that client has moved on:
+//
+//  1. A higher attempt of the same SDK call has been applied. No clock takes part.
+//  2. The client has changed the target with a request that it signed after it can have given up this one.
+//  3. The client has committed an identical command with a later date, well before this one arrived, and the
+//     target has changed since. That is the retry of a client that numbers no attempts.
+//
+// Only the dates of one client are compared, so its clock may be wrong. Cases 2 and 3 apply only to a command
+// with an indexcmd.Lateness, so another host with a fast clock behind the same address cannot cause them.
+//
+// Example: a client signs a PUT at second 10, gives up, and signs it again at second 11. Somebody deletes the
+// key, and a proxy then delivers the first PUT. Case 1 or 3 refuses it. With a retry at second 12, case 2 does too.
+
+// retrySlotCount sizes Caches.retryExpiries, which changes no result.
+const retrySlotCount = 1 << 18
+
+// applyAttempt is applyCommand under the attempt rule.
+func (t *Transaction) applyAttempt(command *indexcmd.Command) (result indexcmd.CommandResult, err error) {
+	attempt := command.Attempt
+	if attempt == nil || t.Format < model.Format5 {
+		return t.applyCommand(command)
+	}
+	if err := t.rankAmongRetries(attempt); err != nil {
+		return result, err
+	}
+	retryIndex, err := t.findIdenticalRetry(attempt)
+	if err != nil {
+		return result, err
+	}
+	// The check for conflicts then finds the changes that have followed the retry.
+	followsRetry := retryIndex != 0 && retryIndex < t.batch.knownIndex
+	if followsRetry {
+		t.batch.knownIndex, t.batch.deadlineIndex = retryIndex, min(retryIndex, t.batch.deadlineIndex)
+	}
+	result, err = t.applyCommand(command)
+	if err == nil {
+		t.recordSignedChange(attempt)
+	} else if followsRetry && model.CodeOf(err) == model.CodeConflict {
+		err = indexcmd.ErrSuperseded
+	}
+	return result, err
+}
+
+// getAttemptPeriods returns the previous and the current period, which are equal in the first.
+func (t *Transaction) getAttemptPeriods() (previous, current uint64) {
+	current = uint64(t.Uptime / rows.AttemptPeriod)
+	return max(current, 1) - 1, current
+}
+
+// rankAmongRetries applies case 1. It records a retry whatever its result, since the earlier attempts are abandoned.
+func (t *Transaction) rankAmongRetries(attempt *indexcmd.Attempt) error {
+	if attempt.Call == 0 {
+		return nil
+	}
+	previous, current := t.getAttemptPeriods()
+	if current < uint64(t.retryExpiries[attempt.Call%retrySlotCount]) {
+		for period := previous; period <= current; period++ {
+			// A client that reuses the ID of a call signs its next request later.
+			retry := t.ReadRetry(period, attempt.Call)
+			if retry.Number > attempt.Number && retry.SignedAt >= attempt.SignedAt {
+				return indexcmd.ErrSuperseded
+			}
+		}
+	}
+	if attempt.Number > 1 {
+		retry := rows.Retry{Number: attempt.Number, SignedAt: attempt.SignedAt}
+		t.setRow(rows.TableRetry.EncodeNumbers(current, attempt.Call), retry.Encode())
+		t.cacheRetry(current, attempt.Call)
+	}
+	return nil
+}
+
+// cacheRetry takes periods that never decrease.
+func (c *Caches) cacheRetry(period, call uint64) {
+	c.retryExpiries[call%retrySlotCount] = uint32(period + 2)
+}
+
+// findIdenticalRetry applies case 2, and returns the log index of the first retry of case 3, or zero.
+func (t *Transaction) findIdenticalRetry(attempt *indexcmd.Attempt) (retryIndex model.LogIndex, _ error) {
+	lateness := attempt.Lateness
+	if lateness == nil {
+		return 0, nil
+	}
+	previous, current := t.getAttemptPeriods()
+	for period := previous; period <= current; period++ {
+		for _, scope := range lateness.Scopes {
+			for change := range t.ScanSignedChanges(period, scope, attempt.SignedAt) {
+				if change.SignedAt > lateness.LastConcurrentDate {
+					return 0, indexcmd.ErrSuperseded
+				}
+				isRetry := change.Fingerprint == attempt.Fingerprint && t.batch.time-change.Time >= lateness.MinRetryAge
+				if isRetry && (retryIndex == 0 || change.Index < retryIndex) {
+					retryIndex = change.Index
+				}
+			}
+		}
+	}
+	return retryIndex, nil
+}
+
+func (t *Transaction) recordSignedChange(attempt *indexcmd.Attempt) {
+	_, period := t.getAttemptPeriods()
+	change := rows.SignedChange{
+		SignedAt: attempt.SignedAt, Fingerprint: attempt.Fingerprint, Index: t.batch.index, Time: t.batch.time,
+	}
+	for _, scope := range attempt.Scopes {
+		t.setRow(change.EncodeKey(period, scope), change.Encode())
+	}
+}
+
+// trimAttempts is called in each new generation.
+func (t *Transaction) trimAttempts() {
+	previous, _ := t.getAttemptPeriods()
+	for _, table := range []rows.Table{rows.TableSignedChange, rows.TableRetry} {
+		t.deleteRange(table.EncodePrefix(), table.EncodeNumber(previous))
+	}
+}
