@@ -3,8 +3,6 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
-	"errors"
-	"io"
 	"net"
 	"net/http"
 	"time"
@@ -13,6 +11,8 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/httpserver"
+	"photostore/internal/gateway/proxy"
+	"photostore/internal/gateway/s3"
 	"photostore/internal/gateway/spool"
 )
 
@@ -22,8 +22,7 @@ const maxSmallUploadSize = 16 << 10
 // minAbandonedWait is the wait for admission after which the gateway asks the kernel whether the client has left.
 const minAbandonedWait = time.Second
 
-const slowDownResponse = `<?xml version="1.0" encoding="UTF-8"?>` + "\n" +
-	`<Error><Code>SlowDown</Code><Message>The gateway is overloaded. Reduce the request rate.</Message></Error>`
+var errOverloaded = model.Errorf(model.CodeOverloaded, "the gateway is overloaded; reduce the request rate")
 
 // requestHandler serves the admitted requests. *s3.Handler implements it and documents the methods.
 type requestHandler interface {
@@ -51,22 +50,17 @@ func (s *server) newConnectionContext(accepted net.Conn) context.Context {
 func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	// A health check skips admission, so that an overloaded gateway stays in its load balancer.
 	if s.health.matchesRequest(request) {
-		writer.Header().Set("Connection", "close")
-		s.health.writeResponse(writer)
+		s.health.writeResponse(writer, request, s.isDraining.Load())
 		return
 	}
 	ctx := request.Context()
 	socket, startedAt := ctx.Value(socketKey{}).(*clientSocket), s.clock.getUptime()
 	// A confirmation skips admission, which its upload has passed.
-	if isConfirmation(request) {
+	if proxy.IsConfirmation(request) {
 		s.serveConfirmation(writer, request, socket)
 		return
 	}
 	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
-	// The drain could truncate this response. Without one, nginx sends the read to the next gateway.
-	if isRead && socket.isFromReopenedListener {
-		panic(http.ErrAbortHandler)
-	}
 	socket.beginRequest(request)
 	defer func() {
 		now := s.clock.getUptime()
@@ -76,37 +70,27 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		}
 		s.metrics.recordExchange(request.Method, httpserver.Summarize(writer), now-startedAt)
 	}()
-	if s.isDraining.Load() || s.sockets.isFullOfTransfers.Load() || socket.isOverLimit {
+	if s.isDraining.Load() || s.sockets.isFullOfTransfers.Load() {
 		writer.Header().Set("Connection", "close")
 	}
 
 	gate, client := s.readGate, metaclient.NoRequester
-	var awaitProxy func() error
 	if !isRead {
 		socket.requester = s.newRequester(socket, startedAt)
 		gate, client = s.writeGate, socket.requester
-		if requireConfirmation(request, socket) {
-			s.proxiedUploadCount.Add(1)
-			defer s.proxiedUploadCount.Add(-1)
-			awaitProxy = func() error { return s.awaitConfirmation(writer, socket) }
-		} else if request.Header[proxyPausedHeader] != nil {
-			awaitProxy = func() error { waitForLateClose(socket); return nil }
-		}
 		if request.TLS != nil && (request.ContentLength < 0 || request.ContentLength > maxSmallUploadSize) {
 			s.sockets.chargeRecordBuffer(socket)
 		}
 	}
 	gate.RecordArrival(s.clock.origin.Add(startedAt))
-	if socket.isOverLimit || s.admitRequest(socket, request, gate) != nil || s.isAbandoned(socket, startedAt) {
-		writeUnavailable(writer, slowDownResponse)
+	if s.admitRequest(socket, request, gate) != nil || s.isAbandoned(socket, startedAt) {
+		s3.WriteRefusal(writer, errOverloaded)
 		return
 	}
-	if awaitProxy != nil {
-		if err := callAtRequestEnd(request, awaitProxy); errors.Is(err, errIgnoredBodyTooLarge) {
-			writeErrorDocument(writer, http.StatusBadRequest, ignoredBodyResponse)
-			return
-		} else if err != nil {
-			writeUnavailable(writer, unconfirmedResponse)
+	if !isRead {
+		write := proxy.Write{Writer: writer, Request: request, Socket: socket, Client: socket.requester}
+		if err := proxy.GuardWrite(write, &s.confirmations); err != nil {
+			s3.WriteRefusal(writer, err)
 			return
 		}
 	}
@@ -114,6 +98,18 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if socket.FlushSpool() != nil {
 		panic(http.ErrAbortHandler)
 	}
+}
+
+func (s *server) serveConfirmation(writer http.ResponseWriter, request *http.Request, socket *clientSocket) {
+	isReused := socket.requestCount.Load() > 0
+	socket.beginRequest(request)
+	defer func() { socket.endRequest(s.clock.getUptime()) }()
+	if err := s.confirmations.ServeConfirmation(writer, request, socket, isReused); err != nil {
+		s3.WriteRefusal(writer, err)
+		return
+	}
+	_ = socket.FlushSpool() // A failed write means that the client has left.
+	panic(http.ErrAbortHandler)
 }
 
 func (s *server) admitRequest(socket *clientSocket, request *http.Request, gate *admission.Gate) error {
@@ -133,7 +129,7 @@ func (s *server) admitRequest(socket *clientSocket, request *http.Request, gate 
 
 // isAbandoned keeps an overload from feeding on the requests of clients that have timed out and sent them again.
 func (s *server) isAbandoned(socket *clientSocket, startedAt uptime) bool {
-	return s.clock.getUptime()-startedAt >= minAbandonedWait && socket.checkConnected() != nil
+	return s.clock.getUptime()-startedAt >= minAbandonedWait && socket.CheckConnected() != nil
 }
 
 // admitTransfer is called before the first byte of a transfer that is larger than a thumbnail.
@@ -150,14 +146,4 @@ func (s *server) admitTransfer(ctx context.Context, size int64) error {
 		}
 	}
 	return s.pacer.admitTransfer(ctx, size)
-}
-
-func writeUnavailable(writer http.ResponseWriter, document string) {
-	writeErrorDocument(writer, http.StatusServiceUnavailable, document)
-}
-
-func writeErrorDocument(writer http.ResponseWriter, status int, document string) {
-	writer.Header().Set("Content-Type", "application/xml")
-	writer.WriteHeader(status)
-	_, _ = io.WriteString(writer, document) // A failed write means that the client has left.
 }

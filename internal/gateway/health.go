@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"photostore/internal/gateway/proxy"
 )
 
 const (
@@ -41,12 +43,18 @@ func (h *healthEndpoint) refreshReadiness() bool {
 }
 
 // writeResponse does not give the cause, which names internal addresses.
-func (h *healthEndpoint) writeResponse(writer http.ResponseWriter) {
+func (h *healthEndpoint) writeResponse(writer http.ResponseWriter, request *http.Request, isDraining bool) {
+	writer.Header().Set("Cache-Control", "no-store")
+	// A selection precedes each write behind nginx, so it asks no other node and keeps its connection.
+	if request.Header[proxy.SelectionHeader] != nil && !isDraining {
+		writer.WriteHeader(http.StatusNoContent)
+		return
+	}
 	status, text := http.StatusServiceUnavailable, "not ready\n"
-	if h.refreshReadiness() {
+	if !isDraining && h.refreshReadiness() {
 		status, text = http.StatusOK, "ready\n"
 	}
-	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("Connection", "close")
 	writer.WriteHeader(status)
 	_, _ = io.WriteString(writer, text) // A failed write means that the client has left.
 }

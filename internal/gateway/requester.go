@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/gateway/proxy"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 
 var lastConnectionID atomic.Uint64
 
-// requester is the client of one mutation. It implements metaclient.Requester.
+// requester is the client of one mutation. It implements metaclient.Requester and proxy.Client.
 //
 // Sockets and proxies buffer megabytes, so the client may have finished sending long before the
 // gateway reads the last byte. The delay therefore starts at the bound of the socket's receiveTimer,
@@ -24,21 +25,23 @@ var lastConnectionID atomic.Uint64
 type requester struct {
 	server *server
 	socket *clientSocket
-	// The request's header arrived between earliestArrival and arrivedAt, and was read at startedAt.
-	earliestArrival, arrivedAt, startedAt uptime
+	// The request's header arrived between earliestArrival and arrivedAt.
+	earliestArrival, arrivedAt uptime
 	// readMarks has the start of the read that passed each multiple of readMarkBytes.
 	readBytes int64
 	readMarks []uptime
 	// sendingAt is an uptime at which the client had not finished sending, or zero.
 	sendingAt atomic.Int64
-	// watchedSocket is the connection whose close shows that the client has left. It is nil from the request for
-	// a confirmation until its arrival. The body has not ended then, so only the staging of blobs can commit.
+	// watchedSocket is the connection whose close shows that the client has left. It is nil during the wait for
+	// a proxy. The body has not ended then, so only the staging of blobs can commit.
 	watchedSocket atomic.Pointer[clientSocket]
+	// finalSendingAt, unless nil, replaces the bound of the receiveTimer, which the proxy's confirmations move on.
+	finalSendingAt atomic.Pointer[uptime]
 }
 
 // newRequester is called when the header of a request has been read, at startedAt.
 func (s *server) newRequester(client *clientSocket, startedAt uptime) *requester {
-	s.pauses.recordProgress(startedAt)
+	s.suspensions.detectSuspension(startedAt)
 	if client.connectionID == 0 {
 		client.connectionID = lastConnectionID.Add(1)
 	}
@@ -47,7 +50,7 @@ func (s *server) newRequester(client *clientSocket, startedAt uptime) *requester
 		age = max(0, time.Duration(info.Last_data_recv)*time.Millisecond-maxKernelTick)
 	}
 	created := &requester{
-		server: s, socket: client, startedAt: startedAt,
+		server: s, socket: client,
 		earliestArrival: client.receive.getSendingAt(), arrivedAt: s.clock.getUptime() - age,
 	}
 	created.watchedSocket.Store(client)
@@ -68,19 +71,33 @@ func (r *requester) recordRead(byteCount int, startedAt uptime) {
 func (r *requester) CheckConnected() error {
 	if socket := r.watchedSocket.Load(); socket != nil {
 		// A confirmation may have begun, and closed socket, since the first load.
-		if err := socket.checkConnected(); err != nil && r.watchedSocket.Load() == socket {
+		if err := socket.CheckConnected(); err != nil && r.watchedSocket.Load() == socket {
 			r.server.metrics.droppedMutations.Inc()
 			return err
 		}
 	}
-	return r.server.pauses.checkRequest(r.earliestArrival, r.startedAt, r.server.clock.getUptime())
+	return r.server.suspensions.checkRequest(r.earliestArrival, r.server.clock.getUptime())
 }
 
 func (r *requester) GetTiming() metaclient.RequestTiming {
 	origin, sendingAt := r.server.clock.origin, r.socket.receive.getSendingAt()
+	if final := r.finalSendingAt.Load(); final != nil {
+		sendingAt = *final
+	}
 	return metaclient.RequestTiming{
 		ArrivedAt:    origin.Add(r.arrivedAt),
 		DelayStart:   origin.Add(max(sendingAt, uptime(r.sendingAt.Load()))),
 		ConnectionID: r.socket.connectionID,
 	}
+}
+
+func (r *requester) BeginProxyWait() {
+	r.finalSendingAt.Store(new(r.socket.receive.getSendingAt()))
+	r.watchedSocket.Store(nil)
+	r.socket.admission.Slot.BeginWait()
+}
+
+func (r *requester) EndProxyWait(watched proxy.Socket) {
+	r.watchedSocket.Store(watched.(*clientSocket))
+	r.socket.admission.Slot.EndWait()
 }

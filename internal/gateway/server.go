@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/tls"
-	"fmt"
 	"net"
 	"runtime"
 	"sync"
@@ -17,6 +15,7 @@ import (
 	"photostore/internal/gateway/dataclient"
 	"photostore/internal/gateway/httpserver"
 	"photostore/internal/gateway/objects"
+	"photostore/internal/gateway/proxy"
 	"photostore/internal/gateway/spool"
 )
 
@@ -56,21 +55,14 @@ type server struct {
 	pacer               *transferPacer
 	congestion          congestionControl
 	saturation          saturationDetector
-	pauses              pauseDetector
+	suspensions         suspensionDetector
 	// reportSchedulingDelay does not block.
 	reportSchedulingDelay func(time.Duration)
 	metrics               *serverMetrics
 	health                healthEndpoint
 	isDraining            atomic.Bool
 	drainTimeout          time.Duration
-	// pendingUploads maps a token to its *pendingUpload.
-	pendingUploads      sync.Map
-	confirmationTimeout time.Duration
-	// confirmationMutex guards areConfirmationsStopped. A drain locks it while the listeners are closed.
-	confirmationMutex       sync.RWMutex
-	areConfirmationsStopped bool
-	// proxiedUploadCount requests in progress have a confirmedBody. blockedUploadCount wait for confirmationMutex.
-	proxiedUploadCount, blockedUploadCount atomic.Int64
+	confirmations         proxy.Confirmations
 
 	listeners []net.Listener
 	// certificates is nil without HTTPS.
@@ -80,7 +72,7 @@ type server struct {
 // newServer returns a server whose handler the caller sets. spoolFile may be nil.
 func newServer(config Config, spoolFile *spool.File) *server {
 	s := &server{config: config, clock: clock{origin: time.Now()}, reportSchedulingDelay: func(time.Duration) {}}
-	s.drainTimeout, s.confirmationTimeout = drainTimeout, confirmationTimeout
+	s.drainTimeout = drainTimeout
 	s.sockets = &socketTable{
 		clock: s.clock, maxCount: config.Memory.MaxConnections, stallTimeout: stallTimeout, spool: spoolFile,
 		sockets: map[*clientSocket]socketMemory{},
@@ -88,8 +80,9 @@ func newServer(config Config, spoolFile *spool.File) *server {
 	if spoolFile != nil {
 		spoolFile.Logger = config.Logger
 	}
-	s.pauses.measureSuspendedTime, s.pauses.suspendedTime = suspend.MeasureTotal, suspend.MeasureTotal()
+	s.suspensions.measureSuspendedTime, s.suspensions.suspendedTime = suspend.MeasureTotal, suspend.MeasureTotal()
 	s.metrics = newServerMetrics(config.Metrics, s)
+	s.confirmations.Timeout, s.confirmations.CountDropped = proxy.ConfirmationTimeout, s.metrics.droppedMutations.Inc
 	newRequestGate := func(kind string, targetDelay time.Duration) *admission.Gate {
 		return admission.NewGate(admission.Config{
 			Resource: kind, Capacity: int64(config.MaxRequests), TargetDelay: targetDelay,
@@ -104,62 +97,6 @@ func newServer(config Config, spoolFile *spool.File) *server {
 	s.link = dataclient.NewLink(config.Memory.TransferBytes, s.metrics.newRefusalRecorder("link"))
 	s.congestion.link, s.congestion.measureLoss = s.link, func() rpc.Loss { return rpc.Loss{} }
 	return s
-}
-
-// openListeners opens the listeners, which serveUntilDrained closes.
-func (s *server) openListeners() error {
-	if err := s.pacer.openPipe(); err != nil {
-		return err
-	}
-	config := &s.config
-	if config.TLSListenAddress != "" {
-		s.certificates = &certificateSource{certificateFile: config.TLSCertificateFile, keyFile: config.TLSKeyFile}
-		if _, err := s.certificates.reloadCertificate(); err != nil {
-			return err
-		}
-		listener, err := s.openListener(config.TLSListenAddress)
-		if err != nil {
-			return err
-		}
-		s.listeners = append(s.listeners, s.newTLSListener(listener))
-	}
-	if config.ListenAddress != "" {
-		listener, err := s.openListener(config.ListenAddress)
-		if err != nil {
-			s.closeListeners()
-			return err
-		}
-		s.listeners = append(s.listeners, listener)
-	}
-	return nil
-}
-
-func (s *server) openListener(address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("listen for S3 requests: %w", err)
-	}
-	return trackingListener{listener.(*net.TCPListener), s.sockets}, nil
-}
-
-func (s *server) newTLSListener(listener net.Listener) net.Listener {
-	// HTTP/2 is not offered: a client could then abandon a request without closing its socket.
-	return tls.NewListener(listener, &tls.Config{
-		GetCertificate: s.certificates.getCertificate, NextProtos: []string{"http/1.1"},
-	})
-}
-
-// closeListeners closes the listeners concurrently, because each takes at least handshakeTime.
-func (s *server) closeListeners() {
-	var closers sync.WaitGroup
-	for _, listener := range s.listeners {
-		closers.Go(func() {
-			if err := listener.Close(); err != nil {
-				s.config.Logger.Warn("closing a listener may have reset new connections", "error", err)
-			}
-		})
-	}
-	closers.Wait()
 }
 
 // serveUntilDrained serves until ctx ends and the requests in progress have finished.
@@ -196,22 +133,25 @@ func (s *server) serveUntilDrained(ctx context.Context) {
 func (s *server) drainConnections(httpServer *httpserver.Server) {
 	s.isDraining.Store(true)
 	time.Sleep(s.config.DrainDelay)
-	s.pauseConfirmations(pauseTimeout)
 	defer time.AfterFunc(s.drainTimeout, s.sockets.cancelRequests).Stop()
 	timeout := s.drainTimeout + canceledAnswerTimeout
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	s.drainUploads(httpServer)
+	s.closeListeners()
+	idleDeadline := time.Now().Add(idleDrainDelay)
+	for s.sockets.countSockets() > 0 && time.Now().Before(idleDeadline) {
+		time.Sleep(scanInterval)
+	}
 	if abortedCount := httpServer.Shutdown(ctx); abortedCount > 0 {
 		s.config.Logger.Warn("closed the connections that did not finish",
 			"count", abortedCount, "timeout", timeout)
 	}
 }
 
-// runConnectionScan detects pauses of the process, and spools or evicts slow clients, until ctx ends.
+// runConnectionScan detects suspensions of the host, and spools or evicts slow clients, until ctx ends.
 func (s *server) runConnectionScan(ctx context.Context) {
 	wait.Repeat(ctx, scanInterval, func() {
-		s.pauses.recordProgress(s.clock.getUptime())
+		s.suspensions.detectSuspension(s.clock.getUptime())
 		evictedCount := s.sockets.scanSockets(scarcity{
 			shouldSpool: s.memory.ShouldSpool(), isMemoryExhausted: s.memory.IsExhausted(),
 			areConnectionsScarce: s.sockets.areConnectionsScarce(),

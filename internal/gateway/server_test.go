@@ -29,6 +29,7 @@ import (
 
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/gateway/objects"
+	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/spool"
 )
 
@@ -342,27 +343,19 @@ func TestClientCheckSeesAClosedSocketThatHasUnreadBytes(t *testing.T) {
 	})
 	client := gateway.sendText(t, formatRequest("PUT", "/", 8192)+strings.Repeat("a", 8192))
 	accepted := <-connections
-	require.NoError(t, accepted.checkConnected())
+	require.NoError(t, accepted.CheckConnected())
 	require.NoError(t, client.Close())
-	require.Eventually(t, func() bool { return accepted.checkConnected() != nil }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return accepted.CheckConnected() != nil }, waitTimeout, pollInterval)
 }
 
-func TestPauseDetectorDropsOnlyTheRequestsThatWaited(t *testing.T) {
+func TestSuspensionDropsOnlyTheRequestsThatWaited(t *testing.T) {
 	var suspendedTime time.Duration
-	detector := pauseDetector{measureSuspendedTime: func() time.Duration { return suspendedTime }}
-	const pausedAt, resumedAt = time.Second, time.Second + minPause
-	assert.NoError(t, detector.checkRequest(-time.Hour, 0, pausedAt))
-	assert.ErrorIs(t, detector.checkRequest(0, 0, resumedAt), metaclient.ErrPaused, "the monitor has not run")
-
-	const now = resumedAt + time.Second
-	assert.ErrorIs(t, detector.checkRequest(pausedAt, resumedAt, now), metaclient.ErrPaused)
-	assert.ErrorIs(t, detector.checkRequest(pausedAt, now, now), metaclient.ErrPaused, "the header was read late")
-	assert.NoError(t, detector.checkRequest(resumedAt-time.Millisecond, resumedAt, now))
-	assert.NoError(t, detector.checkRequest(now, now, now))
-
+	detector := suspensionDetector{measureSuspendedTime: func() time.Duration { return suspendedTime }}
+	const now = time.Minute
+	assert.NoError(t, detector.checkRequest(-time.Hour, now))
 	suspendedTime = time.Second
-	assert.ErrorIs(t, detector.checkRequest(now, now, now+1), errSuspended)
-	assert.NoError(t, detector.checkRequest(now+2, now+2, now+3))
+	assert.ErrorIs(t, detector.checkRequest(now, now+1), errSuspended)
+	assert.NoError(t, detector.checkRequest(now+2, now+3))
 }
 
 func TestDrainFinishesRequestsAndAsksClientsToClose(t *testing.T) {
@@ -450,4 +443,22 @@ func TestReloadsTheCertificateAndKeepsItWhenTheFileIsInvalid(t *testing.T) {
 	require.True(t, servesSerialNumber(1))
 	writeCertificate(t, config, 2, roots)
 	require.Eventually(t, func() bool { return servesSerialNumber(2) }, waitTimeout, scanInterval)
+}
+
+func TestRequestThatOutlastsTheDrainIsAnswered(t *testing.T) {
+	entered := make(chan struct{})
+	gateway := startServer(t, Config{}, func(writer http.ResponseWriter, request *http.Request) {
+		close(entered)
+		select {
+		case <-request.Context().Done():
+			_, status := apierror.Classify(request.Context().Err())
+			writer.WriteHeader(status)
+		case <-t.Context().Done():
+		}
+	}, func(s *server) { s.drainTimeout = time.Millisecond })
+	client := gateway.sendText(t, formatRequest("PUT", "/", 0))
+	<-entered
+	go gateway.drain()
+	status, _ := readResponse(t, client)
+	assert.Equal(t, http.StatusServiceUnavailable, status)
 }

@@ -31,17 +31,11 @@ type clientSocket struct {
 	table      *socketTable
 	descriptor int
 	receive    receiveTimer
-	// isOverLimit means that the connection was accepted only because it may carry a confirmation.
-	isOverLimit bool
-	// isFromReopenedListener is the value of areListenersReopened when the connection was accepted.
-	isFromReopenedListener bool
 	// connectionID is zero until the first mutation.
 	connectionID uint64
 	// ctx is the parent of the requests' context. It has no parent itself, so that connections share no lock.
 	ctx            context.Context
 	cancelRequests context.CancelFunc
-	// closed is closed when the socket leaves the table.
-	closed chan struct{}
 
 	// The table's scan reads the fields of this group from another goroutine. readWait covers the
 	// request body during a request, and the wait for the next request otherwise.
@@ -204,9 +198,9 @@ func (s *clientSocket) limitUnsentBytes(size int) {
 	})
 }
 
-// corkOutput makes the end of the connection's last response leave in one segment with the FIN. The proxy then
-// cannot close first, which would keep one of its ports in TIME_WAIT for a minute.
-func (s *clientSocket) corkOutput() {
+// CorkOutput implements proxy.Socket. The proxy then cannot close first, which would keep one of its ports in
+// TIME_WAIT for a minute.
+func (s *clientSocket) CorkOutput() {
 	// The next write reports a closed socket.
 	_ = useDescriptor(s, func(descriptor int) error {
 		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_CORK, 1)
@@ -224,8 +218,8 @@ func (s *clientSocket) Close() error {
 	return s.Conn.Close()
 }
 
-// checkConnected asks the kernel whether the client has closed the connection (invariant I6).
-func (s *clientSocket) checkConnected() error {
+// CheckConnected asks the kernel whether the client has closed the connection (invariant I6).
+func (s *clientSocket) CheckConnected() error {
 	var events [1]unix.PollFd
 	err := useDescriptor(s, func(descriptor int) (err error) {
 		events[0] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLRDHUP}

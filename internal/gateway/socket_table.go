@@ -29,9 +29,6 @@ const (
 	maxUnspooledCount = 32
 	// evictionDivisor limits one scan to a share of the evictable clients, the longest wait first.
 	evictionDivisor = 16
-	// maxOverLimitCount connections may exceed the limit while uploads wait for confirmations. Those uploads free
-	// their connections only after the gateway has accepted every connection that precedes their confirmations.
-	maxOverLimitCount = 256
 )
 
 // socketTable tracks the open connections of all listeners. Idle and stalled clients may stay while
@@ -46,10 +43,6 @@ type socketTable struct {
 
 	// isFullOfTransfers is the latest scan's comparison with maxTransferUtilization.
 	isFullOfTransfers atomic.Bool
-	// pendingUploadCount is the number of uploads that wait for a confirmation.
-	pendingUploadCount atomic.Int64
-	// areListenersReopened means that a drain has closed the listeners and opened them for confirmations.
-	areListenersReopened atomic.Bool
 	// scanMutex guards poller and each socket's stallDetector. It is taken before mutex.
 	scanMutex sync.Mutex
 	poller    emptinessPoller
@@ -58,8 +51,6 @@ type socketTable struct {
 	// sockets has the memory of each connection, and usedBytes their sum.
 	sockets   map[*clientSocket]socketMemory
 	usedBytes int
-	// overLimitCount is the number of sockets with isOverLimit.
-	overLimitCount int
 }
 
 // socketMemory is what a connection takes besides connectionBytes.
@@ -75,8 +66,7 @@ func (t *socketTable) getUtilization(size int) float64 {
 
 // addSocket returns nil if the table is full, or if the kernel does not describe the connection.
 func (t *socketTable) addSocket(accepted *net.TCPConn) *clientSocket {
-	added := &clientSocket{Conn: rawsocket.Wrap(accepted), table: t, closed: make(chan struct{})}
-	added.isFromReopenedListener = t.areListenersReopened.Load()
+	added := &clientSocket{Conn: rawsocket.Wrap(accepted), table: t}
 	added.ctx, added.cancelRequests = context.WithCancel(context.Background())
 	if added.beginReceiving() != nil {
 		return nil
@@ -84,11 +74,8 @@ func (t *socketTable) addSocket(accepted *net.TCPConn) *clientSocket {
 	added.readWait.beginWait(t.clock.getUptime())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if added.isOverLimit = t.getUtilization(t.usedBytes+connectionBytes) > 1; added.isOverLimit {
-		if t.pendingUploadCount.Load() == 0 || t.overLimitCount == maxOverLimitCount {
-			return nil
-		}
-		t.overLimitCount++
+	if t.getUtilization(t.usedBytes+connectionBytes) > 1 {
+		return nil
 	}
 	t.sockets[added] = socketMemory{}
 	t.usedBytes += connectionBytes
@@ -123,11 +110,7 @@ func (t *socketTable) removeSocket(removed *clientSocket) {
 	defer t.mutex.Unlock()
 	if memory, isOpen := t.sockets[removed]; isOpen {
 		t.usedBytes -= memory.getTotalBytes()
-		if removed.isOverLimit {
-			t.overLimitCount--
-		}
 		delete(t.sockets, removed)
-		close(removed.closed)
 	}
 }
 
@@ -225,29 +208,4 @@ func (t *socketTable) scanSockets(scarce scarcity) (evictedCount int) {
 		_ = victim.socket.Close()
 	}
 	return len(evicted)
-}
-
-// trackingListener enters accepted connections into a table.
-type trackingListener struct {
-	*net.TCPListener
-	table *socketTable
-}
-
-// Accept waits while the table is full. New connections then stay in the kernel's backlog until
-// another one has ended or has been evicted.
-func (l trackingListener) Accept() (net.Conn, error) {
-	for {
-		accepted, err := l.AcceptTCP()
-		if err != nil {
-			return nil, err
-		}
-		for range 2 * minEvictableWait / scanInterval {
-			socket := l.table.addSocket(accepted)
-			if socket != nil {
-				return socket, nil
-			}
-			time.Sleep(scanInterval)
-		}
-		_ = accepted.Close()
-	}
 }

@@ -50,14 +50,16 @@ func (s proxySetup) configureHAProxy() []string {
 	return []string{"-db", "-f", s.writeConfiguration("haproxy/haproxy.cfg", listeners)}
 }
 
-func (s proxySetup) configureNginx() []string {
-	listeners := map[string]string{"listen 443": "listen " + s.httpAddress + "; listen " + s.httpsAddress}
+func (s proxySetup) configureNginx() []string { return s.configureNginxWith(map[string]string{}) }
+
+func (s proxySetup) configureNginxWith(replacements map[string]string) []string {
+	replacements["listen 443"] = "listen " + s.httpAddress + "; listen " + s.httpsAddress
 	main := "daemon off; master_process off; pid nginx.pid; error_log stderr; events { worker_connections " +
 		"4096; } http { "
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		main += module + "_temp_path " + module + "; "
 	}
-	main += "include " + s.writeConfiguration("nginx/photostore.conf", listeners) + "; }"
+	main += "include " + s.writeConfiguration("nginx/photostore.conf", replacements) + "; }"
 	return []string{"-e", "stderr", "-p", s.directory, "-c", s.writeFile("nginx.conf", main)}
 }
 

@@ -7,16 +7,16 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/gateway/proxy"
 	"photostore/test/harness"
 	"photostore/test/knownbug"
 )
-
-const proxyPausedHeader = "X-Photostore-Proxy-Paused"
 
 // startHAProxyForDeletes returns when HAProxy reports no pause. The channel gets each DELETE that it forwards.
 func startHAProxyForDeletes(t *testing.T) (proxySetup, <-chan *http.Request) {
@@ -25,7 +25,7 @@ func startHAProxyForDeletes(t *testing.T) (proxySetup, <-chan *http.Request) {
 		if request.Method == http.MethodDelete {
 			deletes <- request.Clone(t.Context())
 		}
-		fmt.Fprint(writer, request.Header[proxyPausedHeader] != nil)
+		fmt.Fprint(writer, request.Header[proxy.PausedHeader] != nil)
 	}
 	setup := startProxyForHandlers(t, "haproxy", proxySetup.configureHAProxy, recordRequest, recordRequest)
 	setup.waitUntilNoPauseIsReported()
@@ -35,7 +35,7 @@ func startHAProxyForDeletes(t *testing.T) (proxySetup, <-chan *http.Request) {
 func (s proxySetup) waitUntilNoPauseIsReported() {
 	harness.WaitUntil(s.t, func() error {
 		if body := s.sendInOneWrite("GET / HTTP/1.1\r\nHost: proxy\r\n\r\n").body; body != "false" {
-			return fmt.Errorf("the presence of %s is %q, expected false", proxyPausedHeader, body)
+			return fmt.Errorf("the presence of %s is %q, expected false", proxy.PausedHeader, body)
 		}
 		return nil
 	})
@@ -71,7 +71,7 @@ func TestHAProxyReportsItsPause(t *testing.T) {
 	const pauseTime, minReportTime = 1600 * time.Millisecond, 1900 * time.Millisecond
 	startedAt := time.Now()
 	setup.abandonDuringPause("DELETE /photos/key HTTP/1.1\r\nHost: proxy\r\n\r\n", pauseTime)
-	require.Equal(t, "1", receiveRequest(t, deletes).Header.Get(proxyPausedHeader))
+	require.Equal(t, "1", receiveRequest(t, deletes).Header.Get(proxy.PausedHeader))
 	setup.waitUntilNoPauseIsReported()
 	require.Greater(t, time.Since(startedAt), pauseTime+minReportTime)
 }
@@ -82,6 +82,59 @@ func TestKnownBugDeleteThatHAProxyForwardsAfterACloseRemovesNoObject(t *testing.
 	c := startEnvironment(t, 0).newClient(t, "http")
 	setup.abandonDuringPause(c.formatRequestHeader("DELETE", "Content-Length: 0"), 0)
 	c.send("PUT", "key", "new").expectStatus(200)
-	c.sendToURL("DELETE", c.endpoint+receiveRequest(t, deletes).RequestURI, "", proxyPausedHeader+": 1")
+	c.sendToURL("DELETE", c.endpoint+receiveRequest(t, deletes).RequestURI, "", proxy.PausedHeader+": 1")
 	knownbug.ExpectFailure(t, checkStatus(c.send("HEAD", "key", ""), 200))
+}
+
+func TestHAProxyAnnouncesTheCloseAfterAnEarlyRefusal(t *testing.T) {
+	refuseUpload := func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			writer.WriteHeader(http.StatusNotFound)
+		}
+	}
+	setup := startProxyForHandlers(t, "haproxy", proxySetup.configureHAProxy, refuseUpload, refuseUpload)
+	response := setup.sendInOneWrite(
+		"PUT /missing/key HTTP/1.1\r\nHost: proxy\r\nContent-Length: 100000\r\nExpect: 100-continue\r\n\r\n")
+	require.Equal(t, http.StatusNotFound, response.status)
+	require.True(t, response.isClosing)
+}
+
+func TestHAProxyPassesAllMetadataFields(t *testing.T) {
+	sendFields := func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/photos/key" {
+			return
+		}
+		for index := range 1050 {
+			writer.Header().Set(fmt.Sprintf("x-amz-meta-%x", index), "")
+		}
+	}
+	setup := startProxyForHandlers(t, "haproxy", proxySetup.configureHAProxy, sendFields, sendFields)
+	require.Equal(t, http.StatusOK, setup.sendInOneWrite("GET /photos/key HTTP/1.1\r\nHost: proxy\r\n\r\n").status)
+}
+
+// After a failed write of the body, AWS CLI 2.36 fails its retries too, and omits the file without an error.
+// The failure is expected only before HAProxy 3.0.
+func TestKnownBugHAProxyReadsTheRestOfAnUploadWhoseGatewayDied(t *testing.T) {
+	crashDuringUpload := func(_ http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			panic(http.ErrAbortHandler)
+		}
+	}
+	setup := startProxyForHandlers(t, "haproxy", proxySetup.configureHAProxy, crashDuringUpload, crashDuringUpload)
+	connection, err := net.Dial("tcp", setup.httpAddress)
+	require.NoError(t, err)
+	defer connection.Close()
+	const size = 64 << 20
+	_, err = fmt.Fprintf(connection, "PUT /photos/key HTTP/1.1\r\nHost: proxy\r\nContent-Length: %d\r\n\r\n%s",
+		size, make([]byte, size))
+	version, versionErr := harness.NewCommand(t, nil, "haproxy", "-v").Output()
+	require.NoError(t, versionErr)
+	if strings.HasPrefix(string(version), "HAProxy version 2.") {
+		knownbug.ExpectFailure(t, err)
+	}
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusBadGateway, response.StatusCode)
 }

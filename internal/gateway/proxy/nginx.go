@@ -1,0 +1,150 @@
+package proxy
+
+import (
+	"crypto/rand"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/httpserver"
+)
+
+// nginx ignores a client's close that it learns of while it streams a body, and can send a buffered body before
+// it handles one. It does check its client whenever it starts another upstream request. So a write with
+// ConfirmUploadHeader ends only when nginx has confirmed it:
+//
+//  1. At the end of the body, the gateway answers with an internal redirect and a random token.
+//  2. nginx returns the token in another request. On a reused connection it sends that first, and checks its
+//     client just afterwards. So the gateway redirects once more, which a request without a client never follows.
+//  3. The last confirmation gets the response to the write, and nginx closes its connection if the client leaves.
+//
+// nginx normally confirms on the connection of the write, so a confirmation needs neither a listener nor room
+// under the connection limit. It uses another one while it reloads, or if the write has "Connection: close".
+// One confirmation suffices on a new connection, since nginx checks its client while it connects.
+//
+// deploy/nginx/photostore.conf has the other side.
+const (
+	ConfirmUploadHeader = "X-Photostore-Confirm-Upload"
+	TokenHeader         = "X-Photostore-Upload-Token" //nolint:gosec // This is a header's name.
+	ConfirmationPath    = "/-/confirm"
+	// SelectionHeader accompanies the health check with which nginx selects the gateway of one write.
+	SelectionHeader = "X-Photostore-Select-Gateway"
+	// ConfirmationTimeout is also how long an abandoned upload keeps its memory.
+	ConfirmationTimeout = 10 * time.Second
+
+	confirmationsPerReusedConnection = 2
+)
+
+var (
+	errUnconfirmed  = model.Errorf(model.CodeUnavailable, "the proxy did not confirm that its client is connected")
+	errUnknownToken = model.Errorf(model.CodeUnavailable,
+		"the proxy confirmed the upload too late, or at another gateway")
+)
+
+// Confirmations has the writes that wait for nginx. Its exported fields are required.
+type Confirmations struct {
+	Timeout time.Duration
+	// CountDropped is called for each write that nginx has not confirmed.
+	CountDropped func()
+
+	// pendingWrites maps a token to its *pendingWrite.
+	pendingWrites sync.Map
+}
+
+type pendingWrite struct {
+	writer http.ResponseWriter
+	// wasRedirected means that another connection has got a confirmation, and has asked for the next.
+	wasRedirected atomic.Bool
+	// confirmed receives that connection once writer uses it.
+	confirmed chan Socket
+}
+
+// formatRedirect has status 503 in case the peer is not nginx.
+func formatRedirect(token string, isClosing bool) string {
+	var connectionField string
+	if isClosing {
+		connectionField = "Connection: close\r\n"
+	}
+	return "HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\nX-Accel-Redirect: @confirm_upload\r\n" +
+		connectionField + TokenHeader + ": " + token + "\r\n\r\n"
+}
+
+func (c *Confirmations) awaitConfirmation(write Write) error {
+	// nginx reads no redirect from a connection that it has closed.
+	if write.Socket.CheckConnected() != nil {
+		c.CountDropped()
+		return errUnconfirmed
+	}
+	watched := write.Socket
+	write.Client.BeginProxyWait()
+	defer func() { write.Client.EndProxyWait(watched) }()
+
+	token, pending := rand.Text(), &pendingWrite{writer: write.Writer, confirmed: make(chan Socket, 1)}
+	c.pendingWrites.Store(token, pending)
+	deadline := time.Now().Add(c.Timeout)
+	isConfirmed := false
+	if write.Request.Close {
+		httpserver.SendFinalBytes(write.Writer, formatRedirect(token, true))
+	} else {
+		isConfirmed = confirmOnSameConnection(write.Writer, token, deadline)
+	}
+	if !isConfirmed {
+		select {
+		case watched = <-pending.confirmed:
+			return nil
+		case <-write.Request.Context().Done():
+		case <-time.After(time.Until(deadline)):
+		}
+	}
+	if !c.pendingWrites.CompareAndDelete(token, pending) {
+		watched = <-pending.confirmed
+		httpserver.SendFinalBytes(write.Writer, "") // No further request may use the diverted output.
+	} else if !isConfirmed {
+		c.CountDropped()
+		return errUnconfirmed
+	}
+	return nil
+}
+
+// confirmOnSameConnection half-closes the connection unless it reports true.
+func confirmOnSameConnection(writer http.ResponseWriter, token string, deadline time.Time) bool {
+	redirect := formatRedirect(token, false)
+	for range confirmationsPerReusedConnection {
+		next, err := httpserver.ReadFollowUp(writer, redirect, deadline)
+		if err != nil || !IsConfirmation(next) || next.Header.Get(TokenHeader) != token {
+			httpserver.SendFinalBytes(writer, "")
+			return false
+		}
+	}
+	return true
+}
+
+// IsConfirmation reports whether request is for ServeConfirmation.
+func IsConfirmation(request *http.Request) bool {
+	return request.URL.Path == ConfirmationPath && request.Header[TokenHeader] != nil
+}
+
+// ServeConfirmation takes a confirmation on another connection than that of its write. isReused means that
+// socket has had an earlier request. Unless it fails, it has sent the connection's last response, and the caller
+// panics with http.ErrAbortHandler.
+func (c *Confirmations) ServeConfirmation(
+	writer http.ResponseWriter, request *http.Request, socket Socket, isReused bool,
+) error {
+	token := request.Header.Get(TokenHeader)
+	value, isPending := c.pendingWrites.Load(token)
+	if isPending && isReused && !value.(*pendingWrite).wasRedirected.Swap(true) {
+		httpserver.SendFinalBytes(writer, formatRedirect(token, true))
+		return nil
+	}
+	if !isPending || !c.pendingWrites.CompareAndDelete(token, value) {
+		return errUnknownToken
+	}
+	pending := value.(*pendingWrite)
+	socket.CorkOutput()
+	finished := httpserver.DivertResponse(pending.writer, writer)
+	pending.confirmed <- socket
+	<-finished
+	return nil
+}
