@@ -67,8 +67,11 @@ func (l *layout) balanceBytes(placementMap *ring.Map, totalBytes int64) (residua
 		}
 	}
 	l.assignShares(placementMap, totalBytes, b.balances)
+	lacksSlot := func(slot int, index int32) bool {
+		return b.balances[index].getDeviation(l.getBytes(slot)) < -targetDeviation
+	}
 	for partition := range placementMap.Partitions() {
-		b.returnToFormerOwners(partition)
+		l.returnToFormerOwners(partition, lacksSlot, b.assignSlot)
 	}
 	var vacancies []int
 	for _, slot := range l.random.Perm(len(l.slots)) {
@@ -95,26 +98,6 @@ func (b *byteBalancer) markRepairs(placementMap *ring.Map, partition *ring.Parti
 	for position, owner := range partition.Owners {
 		b.isRepair[b.getFirstSlot(partition.ID)+position] = needsRepair(owner.Node) ||
 			(owner.Confirmed == 0 && slices.ContainsFunc(partition.FormerOwners, needsRepair))
-	}
-}
-
-// returnToFormerOwners cancels unfinished copies if a former owner lacks them to reach its share, as when a
-// rack returns during its repair. That owner still has the blobs.
-func (b *byteBalancer) returnToFormerOwners(partition *ring.Partition) {
-	for _, id := range partition.FormerOwners {
-		index := b.memberIndexes[id]
-		if index == vacant || !b.members[index].node.CanStore() {
-			continue
-		}
-		for position, owner := range partition.Owners {
-			slot := b.getFirstSlot(partition.ID) + position
-			isCopying := owner.Confirmed == 0 && owner.SubstituteFor == 0
-			if isCopying && b.balances[index].getDeviation(b.getBytes(slot)) < -targetDeviation &&
-				b.isAllowed(slot, index) {
-				b.assignSlot(slot, index)
-				b.isCopied[slot] = true
-			}
-		}
 	}
 }
 
@@ -227,11 +210,6 @@ func (b *byteBalancer) moveOneSlot(index int32) bool {
 		}
 	}
 	return false
-}
-
-// getDomain returns equal values for members that may take the same slots of a donor.
-func (b *byteBalancer) getDomain(index int32) int {
-	return int(b.members[index].domains[b.getSeparatingLevel()])
 }
 
 // isBlocked reports whether the receiver can take none of the donor's slots.

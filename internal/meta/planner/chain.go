@@ -74,9 +74,17 @@ func (l *layout) findChain(limits []int) (chain []int32, slotsByMember [][]int) 
 	}
 	slotsByMember = l.groupSlotsByMember()
 	predecessors := slices.Repeat([]int32{vacant}, len(l.members))
+	// blockedDonors holds for each getDomain the last donor that had no slot for it.
+	blockedDonors := slices.Clone(predecessors)
 	for position := 0; position < len(queue); position++ {
 		donor := queue[position]
-		canReceive := func(index int32) bool { return len(l.listMovableSlots(slotsByMember[donor], index, 1)) > 0 }
+		canReceive := func(index int32) bool {
+			domain := l.getDomain(index)
+			if blockedDonors[domain] != donor && len(l.listMovableSlots(slotsByMember[donor], index, 1)) == 0 {
+				blockedDonors[domain] = donor
+			}
+			return blockedDonors[domain] != donor
+		}
 		if found := slices.IndexFunc(receivers, canReceive); found >= 0 {
 			for chain = []int32{receivers[found]}; donor != vacant; donor = predecessors[donor] {
 				chain = append(chain, donor)

@@ -63,6 +63,7 @@ func newLayout(placementMap *ring.Map, domains *topology) *layout {
 	}
 	for partition := range placementMap.Partitions() {
 		l.removeConflicts(l.getFirstSlot(partition.ID))
+		l.returnToFormerOwners(partition, func(slot int, _ int32) bool { return l.slots[slot] == vacant }, l.setOwner)
 		l.cancelBlockedCopies(partition)
 	}
 	return l
@@ -109,7 +110,8 @@ func (l *layout) isAllowed(slot int, index int32) bool {
 	return true
 }
 
-// removeConflicts vacates slots of one partition, fullest owner first, until it respects the limits.
+// removeConflicts vacates slots of one partition until it respects the limits: first those that are not copied yet,
+// and then that of the fullest owner.
 func (l *layout) removeConflicts(firstSlot int) {
 	for {
 		worst := vacant
@@ -118,7 +120,8 @@ func (l *layout) removeConflicts(firstSlot int) {
 			if index == vacant || l.isAllowed(slot, index) {
 				continue
 			}
-			if worst == vacant || l.getSurplus(index) > l.getSurplus(l.slots[worst]) {
+			if worst == vacant || (l.isCopied[worst] && !l.isCopied[slot]) ||
+				(l.isCopied[worst] == l.isCopied[slot] && l.getSurplus(index) > l.getSurplus(l.slots[worst])) {
 				worst = slot
 			}
 		}
@@ -126,6 +129,26 @@ func (l *layout) removeConflicts(firstSlot int) {
 			return
 		}
 		l.setOwner(worst, vacant)
+	}
+}
+
+// returnToFormerOwners gives a former owner that is a member again, as when a zone returns during its repair, a slot
+// for which shouldReturn holds. That owner still has the blobs. assign is setOwner, or a function that calls it.
+func (l *layout) returnToFormerOwners(
+	partition *ring.Partition, shouldReturn func(slot int, index int32) bool, assign func(slot int, index int32),
+) {
+	for _, id := range partition.FormerOwners {
+		index := l.memberIndexes[id]
+		if index == vacant || !l.members[index].node.CanStore() {
+			continue
+		}
+		for position := range partition.Owners {
+			slot := l.getFirstSlot(partition.ID) + position
+			if !l.isCopied[slot] && shouldReturn(slot, index) && l.isAllowed(slot, index) {
+				assign(slot, index)
+				l.isCopied[slot] = true
+			}
+		}
 	}
 }
 
@@ -171,18 +194,24 @@ func (l *layout) listBounds() (lower, upper []int) {
 
 // balanceVnodes fills the vacancies and brings every member within one vnode of its target, as far as
 // the slots without bytes allow.
-func (l *layout) balanceVnodes() {
+func (l *layout) balanceVnodes(placementMap *ring.Map) {
 	lower, upper := l.listBounds()
+	lacksSlot := func(slot int, index int32) bool { return l.getBytes(slot) == 0 && l.vnodeCounts[index] < lower[index] }
+	for partition := range placementMap.Partitions() {
+		l.returnToFormerOwners(partition, lacksSlot, l.setOwner)
+	}
 	order := slices.DeleteFunc(l.random.Perm(len(l.slots)), func(slot int) bool { return l.getBytes(slot) > 0 })
+	vacancies := slices.DeleteFunc(slices.Clone(order), func(slot int) bool { return l.slots[slot] != vacant })
 	receivers := l.listReceivers(lower)
-	for _, slot := range order {
-		if l.slots[slot] == vacant {
-			index := l.takeReceiver(slot, &receivers, lower)
-			if index == vacant {
-				index = l.findEmptiest(slot, nil)
-			}
-			l.setOwner(slot, index)
+	for _, slot := range vacancies {
+		index := l.takeReceiver(slot, &receivers, lower)
+		if index == vacant {
+			index = l.findEmptiest(slot, nil)
 		}
+		l.setOwner(slot, index)
+	}
+	for level := range ring.LevelNode {
+		l.moveBetweenDomains(vacancies, level, lower)
 	}
 	// Each pair is a donor's minimum and a receiver's maximum. The first fixes two members per move.
 	for _, bounds := range [][2][]int{{upper, lower}, {lower, lower}, {upper, upper}} {
@@ -190,6 +219,31 @@ func (l *layout) balanceVnodes() {
 	}
 	l.moveAlongChains(lower)
 	l.moveAlongChains(upper)
+}
+
+// moveBetweenDomains moves slots to the domains that are below the sum of their members' limits, from those above it.
+//
+// A domain that needs an owner in nearly every partition gets too few of the randomly filled vacancies. Chains would
+// correct that too, but with one search for each vnode, which takes minutes with 3,000 members.
+func (l *layout) moveBetweenDomains(slots []int, level ring.Level, limits []int) {
+	surpluses := make([]int, l.domainCounts[level])
+	getSurplus := func(index int32) *int { return &surpluses[l.members[index].domains[level]] }
+	for index, limit := range limits {
+		*getSurplus(int32(index)) += l.vnodeCounts[index] - limit
+	}
+	receivers := slices.DeleteFunc(l.listReceivers(limits), func(index int32) bool { return *getSurplus(index) >= 0 })
+	for _, slot := range slots {
+		if len(receivers) == 0 {
+			return
+		}
+		position := l.random.IntN(len(receivers))
+		if donor, receiver := l.slots[slot], receivers[position]; *getSurplus(donor) > 0 && l.isAllowed(slot, receiver) {
+			l.setOwner(slot, receiver)
+			*getSurplus(donor)--
+			receivers[position] = receivers[len(receivers)-1]
+			receivers = receivers[:len(receivers)-1]
+		}
+	}
 }
 
 // listReceivers returns one entry for each vnode that a member lacks to reach its limit.

@@ -85,7 +85,7 @@ func ComputePlan(placementMap *ring.Map, usage Usage) *Plan {
 		builder.usage = usage
 		plan.residuals, plan.totalBytes = builder.balanceBytes(placementMap, totalBytes), totalBytes
 	}
-	builder.balanceVnodes()
+	builder.balanceVnodes(placementMap)
 	for slot, index := range builder.slots {
 		plan.owners[slot] = nodes[index].ID
 	}

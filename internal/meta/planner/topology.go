@@ -108,9 +108,10 @@ func newTopology(placementMap *ring.Map, nodes []*ring.Node) *topology {
 	return result
 }
 
-// getSeparatingLevel returns the widest level at which no two owners of a partition share a domain.
-func (t *topology) getSeparatingLevel() ring.Level {
-	return ring.Level(slices.Index(t.ownerLimits[:], 1))
+// getDomain returns equal values for members that may take the same slots of a donor: the member's domain at the
+// widest level at which no two owners of a partition share one.
+func (t *topology) getDomain(index int32) int {
+	return int(t.members[index].domains[slices.Index(t.ownerLimits[:], 1)])
 }
 
 // limitDomains sets the weights and owner limits of one level of the tree from the level below,
