@@ -47,6 +47,8 @@ type byteBalancer struct {
 	ranking []int32
 	// blockedDomains holds for each donor the members that can take none of its slots, one for each getDomain.
 	blockedDomains []map[int]int32
+	// zoneSurpluses holds the bytes by which each zone exceeds the sum of its members' shares.
+	zoneSurpluses []float64
 }
 
 // balanceBytes returns the deviation that remains for each member.
@@ -57,6 +59,7 @@ func (l *layout) balanceBytes(placementMap *ring.Map, totalBytes int64) (residua
 		balances:       make([]NodeBalance, len(l.members)),
 		slotsByCost:    make([][costRepair + 1][]int, len(l.members)),
 		blockedDomains: make([]map[int]int32, len(l.members)),
+		zoneSurpluses:  make([]float64, l.domainCounts[ring.LevelZone]),
 	}
 	for partition := range placementMap.Partitions() {
 		b.markRepairs(placementMap, partition)
@@ -164,6 +167,7 @@ func (b *byteBalancer) compareMembers(left, right int32) int {
 func (b *byteBalancer) correctDeviations() {
 	for index := range int32(len(b.members)) {
 		b.ranking, b.blockedDomains[index] = append(b.ranking, index), map[int]int32{}
+		b.zoneSurpluses[b.getZone(index)] += float64(b.balances[index].Bytes) - b.balances[index].ShareBytes
 	}
 	slices.SortFunc(b.ranking, b.compareMembers)
 	for hasMoved := true; hasMoved; {
@@ -180,7 +184,8 @@ func (b *byteBalancer) correctDeviations() {
 			if worst <= targetDeviation {
 				break
 			}
-			if b.moveOneSlot(deviating[position]) {
+			index := deviating[position]
+			if b.moveOneSlot(index, b.keepsZonesEven) || b.moveOneSlot(index, b.crossesZones) {
 				hasMoved = true
 			} else {
 				deviating = slices.Delete(deviating, position, position+1)
@@ -189,8 +194,21 @@ func (b *byteBalancer) correctDeviations() {
 	}
 }
 
-// moveOneSlot reports whether it has brought the member closer to its share.
-func (b *byteBalancer) moveOneSlot(index int32) bool {
+func (b *byteBalancer) getZone(index int32) int32 { return b.members[index].domains[ring.LevelZone] }
+
+// keepsZonesEven selects the moves that are tried first. One within a zone sends no byte between zones. And a zone
+// that needs an owner in nearly every partition could hardly regain a slot that it had given to another.
+func (b *byteBalancer) keepsZonesEven(donor, receiver int32) bool {
+	from, to := b.getZone(donor), b.getZone(receiver)
+	return from == to || (b.zoneSurpluses[from] > 0 && b.zoneSurpluses[to] < 0)
+}
+
+func (b *byteBalancer) crossesZones(donor, receiver int32) bool {
+	return b.getZone(donor) != b.getZone(receiver)
+}
+
+// moveOneSlot reports whether it has brought the member closer to its share, by a move that satisfies isEligible.
+func (b *byteBalancer) moveOneSlot(index int32, isEligible func(donor, receiver int32) bool) bool {
 	isDonor := b.getDeviation(index) > 0
 	for rank, partnerCount := 0, 0; partnerCount < maxPartnerCount; rank++ {
 		donor, receiver := b.ranking[len(b.ranking)-1-rank], index
@@ -200,7 +218,7 @@ func (b *byteBalancer) moveOneSlot(index int32) bool {
 		if donor == receiver {
 			break
 		}
-		if b.isBlocked(donor, receiver) {
+		if !isEligible(donor, receiver) || b.isBlocked(donor, receiver) {
 			continue
 		}
 		partnerCount++
@@ -260,6 +278,8 @@ func (b *byteBalancer) moveSlot(donor int32, cost moveCost, position int, receiv
 	slots := b.slotsByCost[donor][cost]
 	slot := slots[position]
 	slots[position], b.slotsByCost[donor][cost] = slots[len(slots)-1], slots[:len(slots)-1]
+	b.zoneSurpluses[b.getZone(donor)] -= float64(b.getBytes(slot))
+	b.zoneSurpluses[b.getZone(receiver)] += float64(b.getBytes(slot))
 	b.assignSlot(slot, receiver)
 	b.recordSlot(slot)
 	for _, index := range []int32{donor, receiver} {
