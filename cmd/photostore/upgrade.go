@@ -1,11 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
+	"strings"
 	"text/tabwriter"
+
+	"github.com/dustin/go-humanize/english"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
@@ -50,17 +56,22 @@ func (c *upgradeShowCommand) Run(ctx context.Context) error {
 	return table.Flush()
 }
 
-// formatReleases returns, for example, "8 on 0.5.0, 1 on 0.4.0; format 4, and the upgrade to 5 is blocked".
+// formatReleases returns, for example,
+// "0.4.0 on 1 node, 0.5.0 on 8 nodes; format 4, and the upgrade to 5 is blocked".
 func formatReleases(status *statusapi.Status) string {
 	upgrade := status.Upgrade
 	if upgrade == nil {
 		return "the leader runs " + model.PreviousRelease + ", and does not report the other nodes"
 	}
-	var releases []string
+	nodeCounts := map[string]int{}
 	for _, process := range status.ListProcesses() {
-		releases = append(releases, "on "+process.Release)
+		nodeCounts[process.Release]++
 	}
-	text := fmt.Sprintf("%s; format %d", formatStateCounts(releases), upgrade.Format)
+	var releases []string
+	for _, release := range slices.Sorted(maps.Keys(nodeCounts)) {
+		releases = append(releases, release+" on "+english.Plural(nodeCounts[release], "node", ""))
+	}
+	text := fmt.Sprintf("%s; format %d", cmp.Or(strings.Join(releases, ", "), "not reported yet"), upgrade.Format)
 	if upgrade.State == statusapi.UpgradeComplete {
 		return text
 	}

@@ -49,6 +49,10 @@ func TestEveryRoleAndCommandRefusesAnotherClusterID(t *testing.T) {
 	}
 	cluster.WaitForState("data-3", "down")
 
+	cluster.SetArguments("meta-2", otherID)
+	added := cluster.GetNode(cluster.AddNodes(harness.RoleMeta, 1)[0])
+	require.Contains(t, cluster.TryRun("member", "add", added.Address).Stderr, refusal)
+
 	cluster.Terminate("meta-1")
 	cluster.SetArguments("meta-1", otherID)
 	cluster.Start("meta-1")

@@ -72,5 +72,9 @@ func (c *serverConnection) refuseRetiredRelease() error {
 	refusal := model.Errorf(model.CodeUnavailable,
 		"this process implements format %d, and %s serves only formats %d to %d"+upgradeAdvice,
 		c.peerFormat, c.transport.LocalAddr(), model.OldestServedFormat, model.NewestFormat)
+	c.server.retiredReleaseLog.Do(func() {
+		c.server.logger.Warn("refused a process whose release cannot run beside this one",
+			"peer", c.transport.RemoteAddr(), "format", c.peerFormat)
+	})
 	return errors.Join(refusal, c.stream.RefuseCalls(c.peerFormat, refusal))
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/wait"
@@ -49,6 +50,7 @@ type Server struct {
 	lastOutdatedCall  atomic.Pointer[OutdatedCall]
 
 	outdatedCallChecks map[string]func() error
+	retiredReleaseLog  rate.Sometimes
 
 	mutex       sync.Mutex
 	connections map[*serverConnection]struct{}
@@ -68,6 +70,7 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 		onRefusal:         func(string, error) {},
 
 		outdatedCallChecks: map[string]func() error{},
+		retiredReleaseLog:  rate.Sometimes{Interval: time.Minute},
 	}
 	methodPing.HandleInline(server, func(_ *Empty, _ *buffer.Buffer, responder Responder[Empty]) {
 		responder.Respond(nil, nil, nil)

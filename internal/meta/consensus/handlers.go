@@ -77,6 +77,10 @@ func (n *Node) handleStep(request *wire.RaftMessage, _ *buffer.Buffer, responder
 }
 
 func (n *Node) handleProbe(_ context.Context, report *wire.MemberReport) (*wire.MemberReport, error) {
+	// The leader probes an empty node before it adds it.
+	if err := n.config.Credentials.CheckCluster(report.Cluster); err != nil {
+		return nil, model.Errorf(model.CodeWrongCluster, "%s refuses %s: %v", n.config.Name, report.Name, err)
+	}
 	return queryCore(n, func(core *replica.Core) (*wire.MemberReport, error) {
 		return new(core.HandleProbe(*report)), nil
 	})

@@ -21,7 +21,7 @@ import (
 
 const (
 	chunkBytes = 256 << 10
-	// maxChunkBytes is what releases before 0.3.0 request.
+	// maxChunkBytes is the most that one call may request.
 	maxChunkBytes = 1 << 20
 	// idleTimeout is how long an unused checkpoint waits for its receiver to resume. Until then it
 	// pins the disk space of the tables that compactions have replaced.

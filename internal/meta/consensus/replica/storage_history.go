@@ -14,7 +14,7 @@ import (
 )
 
 // historyFileName is the file in a checkpoint that holds the terms of the log up to its position:
-// a big-endian CRC-32 and a storedHistory. Release 0.1.0 neither writes nor reads it.
+// a big-endian CRC-32 and a storedHistory. A checkpoint of release 0.1.0 lacks it.
 const (
 	historyFileName = "raft-history"
 	historyVersion  = 1
