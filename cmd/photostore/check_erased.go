@@ -15,6 +15,7 @@ import (
 
 type checkErasedCommand struct {
 	adminFlags
+	clockFlags
 	Target              string        `arg:"" optional:"" placeholder:"BUCKET[/PREFIX]" help:"Look for old versions only here. All disks are checked in any case."`
 	Before              pastTime      `required:"" placeholder:"TIME" help:"A time such as 2027-01-08T14:05:00Z, or a duration before now such as 96h."`
 	VersionsGone        pastTime      `placeholder:"TIME" help:"For buckets with versioning or removed tags, a time by which the deleted versions had expired or been removed."`
@@ -48,6 +49,9 @@ func (c *checkErasedCommand) runCheck(ctx context.Context) (*deletionproof.Repor
 		return nil, err
 	}
 	defer client.Close()
+	if err := c.checkClock(ctx, client); err != nil {
+		return nil, err
+	}
 	bucket, prefix := splitBucketAndPrefix(c.Target)
 	return deletionproof.Run(ctx, client, deletionproof.Options{
 		Before: c.Before.Time, Bucket: bucket, Prefix: prefix, BackupDirectories: c.Backups, HasNoBackups: c.NoBackups,

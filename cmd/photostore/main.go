@@ -41,6 +41,7 @@ type commandLine struct {
 	Background backgroundCommand `cmd:"" help:"Cap, pause and resume repair and rebalancing."`
 	Collection collectionCommand `cmd:"" help:"Turn garbage collection on or off."`
 	Upgrade    upgradeCommand    `cmd:"" help:"Show the release of each node, and finalize an upgrade that was held."`
+	Clock      clockCommand      `cmd:"" help:"Correct the cluster time."`
 	Bucket     bucketCommand     `cmd:"" help:"Show how much each bucket holds."`
 	Key        keyCommand        `cmd:"" help:"Create, list and revoke S3 access keys."`
 	DataKey    dataKeyCommand    `cmd:"" help:"List, rotate and verify the keys that encrypt objects at rest."`

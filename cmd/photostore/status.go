@@ -91,6 +91,9 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 		fmt.Fprintf(table, "Cluster ID\t%s\n", status.ClusterID)
 	}
 	fmt.Fprintf(table, "Release\t%s\n", formatReleases(status))
+	if clock := status.Clock; clock.Time != 0 {
+		fmt.Fprintf(table, "Time\t%s, %s\n", formatTime(time.UnixMilli(clock.Time)), clock.FormatOffset())
+	}
 	if backup := status.Backup; backup != nil {
 		age := time.Duration(backup.AgeSeconds) * time.Second
 		fmt.Fprintf(table, "Backup\t%s\n", selectText(backup.Exists, fmt.Sprint(age, " old"), "none"))

@@ -13,7 +13,6 @@ import (
 
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/keyring"
-	"photostore/internal/cluster/memberclock"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/statusapi"
@@ -60,8 +59,6 @@ func Run(ctx context.Context, config Config) error {
 	})
 	store := objects.NewStore(metadata, blobs, keys, s3Server.memory)
 	defer store.Close()
-	var clock memberclock.Clock
-	store.GetTime = clock.GetTime
 	requestLog := requestlog.New(config.RequestLog, config.Name, config.Logger, config.Metrics)
 	defer requestLog.Close()
 	handler := s3.NewHandler(s3.Config{
@@ -88,7 +85,6 @@ func Run(ctx context.Context, config Config) error {
 	status := statusapi.GatewayStatus{
 		Name: config.Name, Address: cmp.Or(config.ListenAddress, config.TLSListenAddress), Release: model.Release,
 	}
-	heartbeats.Go(func() { clock.FollowMembers(heartbeatCtx, metadata) })
 	heartbeats.Go(func() { blobs.KeepConnections(heartbeatCtx) })
 	heartbeats.Go(func() {
 		var window trafficWindow

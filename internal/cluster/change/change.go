@@ -29,47 +29,47 @@ const (
 	KindAttributeExpiry
 )
 
-// Cursor orders all changes of a lineage.
-type Cursor struct {
-	LogIndex model.LogIndex
-	// Position is the index of the command in its batch. A command has at most one change.
-	Position int
-}
-
 // Change is the result of one command for one key.
 type Change struct {
-	Cursor
-	// Time is the timestamp of the log entry, in milliseconds since the Unix epoch.
-	Time   int64
-	Kind   Kind
-	Bucket model.BucketID
-	Key    string
+	// LogIndex and Position, the index of the command in its batch, order all changes of a lineage. A command has at
+	// most one change.
+	LogIndex model.LogIndex `cbor:"1,keyasint,omitempty"`
+	Position int            `cbor:"2,keyasint,omitempty"`
+	// Time is the cluster time of the log entry, in milliseconds since the Unix epoch.
+	Time   int64          `cbor:"3,keyasint,omitempty"`
+	Kind   Kind           `cbor:"4,keyasint,omitempty"`
+	Bucket model.BucketID `cbor:"5,keyasint,omitempty"`
+	Key    string         `cbor:"6,keyasint,omitempty"`
 	// Version is the version that was added, edited or removed.
-	Version Version
+	Version Version `cbor:"7,keyasint"`
 	// ReplacedVersion and CurrentVersion are the key's current object before and after the change, or zero for none.
-	ReplacedVersion, CurrentVersion model.VersionID
+	ReplacedVersion model.VersionID `cbor:"8,keyasint,omitempty"`
+	CurrentVersion  model.VersionID `cbor:"9,keyasint,omitempty"`
 	// Destroyed is the version that no longer exists: Version itself for KindRemoval, or the null version that a new
 	// one has replaced. Otherwise it is the zero value.
-	Destroyed Version
+	Destroyed Version `cbor:"10,keyasint,omitzero"`
 	// IsExpiry means that a lifecycle rule has caused the change.
-	IsExpiry bool
+	IsExpiry bool `cbor:"11,keyasint,omitempty"`
 	// SetsTags and SetsACL accompany KindUpdate.
-	SetsTags, SetsACL bool
+	SetsTags bool `cbor:"12,keyasint,omitempty"`
+	SetsACL  bool `cbor:"13,keyasint,omitempty"`
 }
 
 // Version describes an object or a delete marker.
 type Version struct {
-	ID model.VersionID
-	// ModifiedAt is in milliseconds since the Unix epoch.
-	ModifiedAt                              int64
-	Size                                    int64
-	IsNullVersion, IsDeleteMarker, IsPublic bool
+	ID model.VersionID `cbor:"1,keyasint,omitempty"`
+	// WrittenAt is model.Object.GetWriteTime.
+	WrittenAt      int64 `cbor:"2,keyasint,omitempty"`
+	Size           int64 `cbor:"3,keyasint,omitempty"`
+	IsNullVersion  bool  `cbor:"4,keyasint,omitempty"`
+	IsDeleteMarker bool  `cbor:"5,keyasint,omitempty"`
+	IsPublic       bool  `cbor:"6,keyasint,omitempty"`
 }
 
 // DescribeVersion returns the description of object.
 func DescribeVersion(object *model.Object) Version {
 	return Version{
-		ID: object.Version, ModifiedAt: object.ModifiedAt, Size: object.Size, IsNullVersion: object.IsNullVersion,
+		ID: object.Version, WrittenAt: object.GetWriteTime(), Size: object.Size, IsNullVersion: object.IsNullVersion,
 		IsDeleteMarker: object.IsDeleteMarker, IsPublic: object.Attributes.IsPublic,
 	}
 }

@@ -49,7 +49,8 @@ type Batch struct {
 	// clients were still connected. A command whose key or bucket was changed after KnownIndex by
 	// another batch fails with model.CodeConflict (invariant I6).
 	KnownIndex model.LogIndex `cbor:"8,keyasint,omitempty"`
-	// Time is the client's clock in milliseconds since the Unix epoch. It only sets timestamps.
+	// Time is the client's clock in milliseconds since the Unix epoch. It sets the timestamps before
+	// model.Format5.
 	Time     int64     `cbor:"9,keyasint,omitempty"`
 	Commands []Command `cbor:"10,keyasint"`
 	// DelayedKnownIndexes replaces KnownIndex for the commands at some positions, which the store has
@@ -58,6 +59,8 @@ type Batch struct {
 	// DeadlineIndexes has the log index that was known at the deadline of a delayed command, if its entry in
 	// DelayedKnownIndexes was raised past the changes of earlier requests. It needs model.Format4.
 	DeadlineIndexes map[int]model.LogIndex `cbor:"260,keyasint,omitempty"`
+	// Stamp is added by the leader. It sets the timestamps from model.Format5.
+	Stamp *Stamp `cbor:"580,keyasint,omitempty"`
 }
 
 // BatchResult is the state machine's answer to a Batch.
@@ -96,6 +99,7 @@ type Command struct {
 	Maintenance     *Maintenance    `cbor:"17,keyasint,omitempty"`
 	UpdateMirror    *UpdateMirror   `cbor:"40,keyasint,omitempty"`
 	UpdateGateways  *UpdateGateways `cbor:"75,keyasint,omitempty"`
+	SetClock        *SetClock       `cbor:"580,keyasint,omitempty"`
 	RewriteObject   *RewriteObject  `cbor:"18,keyasint,omitempty"`
 	// UpgradeFormat raises the cluster's format. Only the leader proposes it.
 	UpgradeFormat model.Format `cbor:"19,keyasint,omitempty"`
@@ -141,7 +145,7 @@ type CommandResult struct {
 	IsDeleteMarker bool            `cbor:"4,keyasint,omitempty"`
 	// ModifiedAt is the timestamp of the version or part that was written.
 	ModifiedAt int64 `cbor:"5,keyasint,omitempty"`
-	// TimeOffset is model.VersionOrigin.TimeOffset of the version that an undo has added.
+	// TimeOffset is model.VersionOrigin.TimeOffset of the version that an undo has added before model.Format5.
 	TimeOffset int64 `cbor:"412,keyasint,omitempty"`
 	// Upload is set by CreateUpload.
 	Upload model.UploadID `cbor:"6,keyasint,omitempty"`

@@ -31,6 +31,7 @@ func (m *Maintenance) getEffect() Effect {
 	case m.ExpireAttributes != nil:
 		return Effect{Key: m.ExpireAttributes.Target.Key}
 	case m.AdvanceClock != nil, m.PurgeBlobs, m.DropSession != 0, m.ExpireUpload != nil, m.CountUsage,
+		m.TrimChanges != nil,
 		m.RecoveryLog != nil:
 		return Effect{}
 	}

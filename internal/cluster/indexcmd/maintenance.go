@@ -27,6 +27,7 @@ type Maintenance struct {
 	LatestWallTime int64 `cbor:"110,keyasint,omitempty"`
 	// ExpireAttributes needs model.Format4.
 	ExpireAttributes *ExpireAttributes `cbor:"160,keyasint,omitempty"`
+	TrimChanges      *TrimChanges      `cbor:"580,keyasint,omitempty"`
 	// HasSingleClock accompanies AdvanceClock in a group of one voter, and needs model.Format4.
 	HasSingleClock bool `cbor:"150,keyasint,omitempty"`
 	// MayHaveForked may accompany AdvanceClock, and needs model.Format4. It is true if the term began after a restart

@@ -2,6 +2,7 @@
 package indexquery
 
 import (
+	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
@@ -35,6 +36,12 @@ type Query struct {
 	// RemovedDeletes asks for the last time at which each key may have been deleted without a remaining delete
 	// marker. It needs model.Format4.
 	RemovedDeletes []indexcmd.ObjectKey `cbor:"140,keyasint,omitempty"`
+	// Changes, Clock and BucketLoss need model.Format5.
+	Changes *change.Query `cbor:"580,keyasint,omitempty"`
+	Clock   bool          `cbor:"581,keyasint,omitempty"`
+	// BucketLoss asks for the last time at which the bucket may have had a current object that has left no trace.
+	BucketLoss model.BucketID `cbor:"582,keyasint,omitempty"`
+
 	// IgnoresClosure answers Resolve for an admin command although the cluster is closed to clients.
 	IgnoresClosure bool `cbor:"56,keyasint,omitempty"`
 }
@@ -71,6 +78,11 @@ type QueryResult struct {
 	HasRestoredChange bool              `cbor:"70,keyasint,omitempty"`
 	// OldestCompletion is in milliseconds since the Unix epoch, or zero for none.
 	OldestCompletion int64 `cbor:"59,keyasint,omitempty"`
+	// OldestChange accompanies OldestCompletion. No recorded change precedes it, and it is zero if there is none.
+	OldestChange   int64               `cbor:"583,keyasint,omitempty"`
+	Changes        *change.Page        `cbor:"580,keyasint,omitempty"`
+	Clock          *model.ClusterClock `cbor:"581,keyasint,omitempty"`
+	BucketLossTime int64               `cbor:"582,keyasint,omitempty"`
 	// RemovedDeleteTimes has a time in the same unit, or zero, for each of Query.RemovedDeletes.
 	RemovedDeleteTimes []int64 `cbor:"140,keyasint,omitempty"`
 	// SealedTagReleaseTimes is that of rows.Header, and accompanies Settings.

@@ -107,6 +107,9 @@ func (c *Client) sendBatch(ctx context.Context, batch *CommitBatch) {
 	var response *wire.CommitResponse
 	attempts, err := c.retryOnLeader(ctx, func(ctx context.Context, address string) (err error) {
 		request.Timing = c.DescribeTiming(batch)
+		if built.HasClientCommand(c.operator != "") {
+			request.ClientTime = c.environment.ReadWallClock().UnixMilli()
+		}
 		response, err = wire.MethodCommit.Call(ctx, c.transport, address, &request)
 		if err == nil {
 			c.lastCommitError.Store(nil)

@@ -17,8 +17,7 @@ const (
 // Descriptor is stored with a sealed blob, and tells salvage which object the blob belongs to when
 // the index does not. It is sealed too, because attributes can be as private as the photo.
 type Descriptor struct {
-	// WrittenAt is in microseconds since the Unix epoch: by package memberclock, or before model.Format4 by the
-	// gateway's own clock.
+	// WrittenAt is in microseconds since the Unix epoch, by the gateway's clock.
 	WrittenAt int64         `cbor:"1,keyasint"`
 	Lineage   model.Lineage `cbor:"2,keyasint,omitempty"`
 	// Transfer is drawn at random for each request that writes blobs, which Index counts from zero.

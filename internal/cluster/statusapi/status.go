@@ -54,6 +54,7 @@ type Status struct {
 	Backup *Backup `json:"backup"`
 	// Upgrade is nil in the report of a leader of model.PreviousRelease.
 	Upgrade *Upgrade `json:"upgrade"`
+	Clock   Clock    `json:"clock"`
 	// Traffic combines the gateways' reports.
 	Traffic Traffic `json:"traffic"`
 

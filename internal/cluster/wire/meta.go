@@ -39,6 +39,8 @@ type ReadResponse struct {
 type CommitRequest struct {
 	Witness model.Witness `cbor:"1,keyasint,omitzero"`
 	Batch   []byte        `cbor:"2,keyasint"`
+	// ClientTime is the sender's clock in milliseconds since the Unix epoch, if indexcmd.Batch.HasClientCommand.
+	ClientTime int64 `cbor:"580,keyasint,omitempty"`
 	// Operator names the user and host of an admin command. The leader logs the batch if it is set.
 	Operator string `cbor:"20,keyasint,omitempty"`
 	// Timing is nil in a request of a release before 0.3.0.

@@ -36,7 +36,6 @@ type sealer struct {
 	// requester is nil unless the last blob ends a version.
 	requester metaclient.Requester
 
-	getTime func() time.Time
 	dataKey *model.DataKey
 	label   dataclient.Label
 	seals   model.Seals
@@ -62,7 +61,7 @@ func allocateBlob(contentSize int) *buffer.Buffer {
 
 func (s *sealer) start(ctx context.Context, store *Store, bucket, key string) (err error) {
 	s.label = dataclient.Label{Bucket: bucket, Key: key}
-	s.common.Transfer, s.getTime = rand.Uint64(), store.GetTime
+	s.common.Transfer = rand.Uint64()
 	s.common.Lineage = store.index.GetState().Lineage
 	s.dataKey, err = store.keys.GetSealingKey(ctx)
 	s.common.RecordsFailure = s.requester != nil && !s.common.IsSalvageCopy
@@ -98,7 +97,7 @@ func (s *sealer) recordParts(version *model.Object) {
 func (s *sealer) prepareBlob(data *buffer.Buffer, summary *model.Object) outgoingBlob {
 	blob := outgoingBlob{data: data, label: s.label, isLast: summary != nil}
 	descriptor, now := s.common, time.Now()
-	descriptor.WrittenAt = s.getTime().UnixMicro()
+	descriptor.WrittenAt = time.Now().UnixMicro()
 	descriptor.Index, descriptor.Summary = len(s.seals), summary
 	partCount := min(len(s.unrecordedParts), maxPartsPerDescriptor)
 	descriptor.Parts, s.unrecordedParts = s.unrecordedParts[:partCount], s.unrecordedParts[partCount:]

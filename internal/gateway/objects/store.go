@@ -5,7 +5,6 @@ package objects
 import (
 	"context"
 	"sync"
-	"time"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/indexcmd"
@@ -34,9 +33,6 @@ type Blobs interface {
 
 // Store is safe for concurrent use.
 type Store struct {
-	// GetTime returns the time for a descriptor. It is set before the first write.
-	GetTime func() time.Time
-
 	index  Index
 	blobs  Blobs
 	keys   Keys
@@ -47,7 +43,7 @@ type Store struct {
 
 // NewStore returns a store whose transfers hold their blobs within memory.
 func NewStore(index Index, blobs Blobs, keys Keys, memory *Memory) *Store {
-	return &Store{GetTime: time.Now, index: index, blobs: blobs, keys: keys, memory: memory}
+	return &Store{index: index, blobs: blobs, keys: keys, memory: memory}
 }
 
 // Close waits for the commits that outlive their requests.

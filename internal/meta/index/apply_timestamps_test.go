@@ -22,7 +22,7 @@ func (f *fixture) commitWithClockOffset(offset time.Duration, command indexcmd.C
 func TestOverwriteGetsALaterSecondWhateverTheGatewaysClocks(t *testing.T) {
 	t.Parallel()
 	for _, offsets := range [][2]time.Duration{{0, -30 * time.Second}, {30 * time.Second, 0}, {time.Hour, -time.Hour}} {
-		f := newFixture(t, 1)
+		f := newFixtureWithFormat(t, 1, model.Format4)
 		bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled})
 		first := f.commitWithClockOffset(offsets[0], f.buildPut(bucket, "photo"))
 		f.advanceTime(3*time.Second, time.Second)
@@ -37,7 +37,7 @@ func TestOverwriteGetsALaterSecondWhateverTheGatewaysClocks(t *testing.T) {
 
 func TestTimestampOfAHotKeyDoesNotOutrunTheClocks(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 1)
+	f := newFixtureWithFormat(t, 1, model.Format4)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	previous := f.commitWithClockOffset(0, f.buildPut(bucket, "photo"))
 	for step := range 500 {
@@ -50,7 +50,7 @@ func TestTimestampOfAHotKeyDoesNotOutrunTheClocks(t *testing.T) {
 
 func TestSlowGatewayIsNotBelievedAfterALongStop(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 1)
+	f := newFixtureWithFormat(t, 1, model.Format4)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.now = f.now.Add(100 * day)
 	f.advanceTime(time.Second, time.Second/2)
@@ -59,7 +59,7 @@ func TestSlowGatewayIsNotBelievedAfterALongStop(t *testing.T) {
 
 func TestTimestampTakesTheLaterOfTwoMembersClocks(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 1)
+	f := newFixtureWithFormat(t, 1, model.Format4)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	f.requireCommit(indexcmd.Command{Maintenance: &indexcmd.Maintenance{
 		AdvanceClock:   &indexcmd.AdvanceClock{Uptime: time.Second, WallTime: f.now.Add(-40 * day).UnixMilli()},

@@ -95,6 +95,7 @@ func (f *fixture) buildBatch(commands ...indexcmd.Command) indexcmd.Batch {
 	return indexcmd.Batch{
 		Version: indexcmd.BatchVersion, Cluster: testCluster, Lineage: state.Lineage, Generation: state.Generation,
 		KnownIndex: state.Index, Time: f.now.UnixMilli(), Commands: commands,
+		Stamp: new(f.buildStamp(f.now)),
 	}
 }
 

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
-	"photostore/test/knownbug"
 )
 
 // newCorrectedClockFixture adds correction to a sole member's clock after init, and then writes the key "photo",
@@ -18,6 +16,9 @@ func newCorrectedClockFixture(t *testing.T, correction time.Duration) (*fixture,
 	f := newFixture(t, 1)
 	f.now = f.now.Add(correction)
 	f.runSingleMember(time.Minute, time.Second)
+	if correction < 0 {
+		f.requireCommit(indexcmd.Command{SetClock: &indexcmd.SetClock{Time: f.now.UnixMilli()}})
+	}
 	bucket := f.createBucket(model.Bucket{
 		Name: "photos", Lifecycle: []model.LifecycleRule{{IsEnabled: true, ExpirationDays: 30}},
 	})
@@ -64,23 +65,23 @@ func TestForwardStepAfterAFastClockAtInitPassesNoExpirationDate(t *testing.T) {
 	require.Zero(t, f.countVersions(bucket, "photo"))
 }
 
-// The member cannot tell the correction from a step that makes a correct clock 300 days fast.
-func TestKnownBugSlowClockAtInitDelaysAnExpirationDate(t *testing.T) {
+// The member cannot tell the correction from a step that makes a correct clock 300 days fast. The operator can.
+func TestExpirationDateWaitsForClockSetAfterASlowClockAtInit(t *testing.T) {
 	t.Parallel()
 	f, bucket := newCorrectedClockFixture(t, 300*day)
 	f.setExpirationDate(bucket, f.now.Add(30*day))
 	f.runSingleMember(60*day, day/2)
-	var violation error
-	if f.countVersions(bucket, "photo") != 0 {
-		violation = errors.New("a rule has not expired an object 30 days after its ExpirationDate")
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.Equal(t, 1, f.countVersions(bucket, "photo"))
+	require.Greater(t, f.now.Sub(f.GetLifecycleTime()), 290*day)
+	f.requireCommit(indexcmd.Command{SetClock: &indexcmd.SetClock{Time: f.now.UnixMilli()}})
+	f.runSingleMember(time.Minute, time.Second)
+	require.Zero(t, f.countVersions(bucket, "photo"))
 }
 
 func TestForwardStepExpiresNothingThatWasWrittenWhileTheClockWasSlow(t *testing.T) {
 	t.Parallel()
 	f, bucket := newCorrectedClockFixture(t, -303*day)
-	f.commitWithClockOffset(3*day, f.buildPut(bucket, "ahead"))
+	f.commitWithStamp(f.buildStamp(f.now.Add(3*day)), f.buildPut(bucket, "ahead"))
 	f.runSingleMember(time.Minute, time.Second)
 	f.now = f.now.Add(43 * day)
 	f.runSingleMember(27*day, day/2)

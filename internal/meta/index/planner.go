@@ -17,7 +17,13 @@ type MaintenancePlanner struct {
 
 // NewMaintenancePlanner returns the MaintenancePlanner of a member that has just become the leader.
 func NewMaintenancePlanner(index *Index) *MaintenancePlanner {
-	return &MaintenancePlanner{index: index, planner: maintenance.Planner{SampleRowKeys: index.listFirstRowKeys}}
+	planner := maintenance.Planner{SampleRowKeys: index.listFirstRowKeys, ErasureInterval: DefaultErasureInterval}
+	return &MaintenancePlanner{index: index, planner: planner}
+}
+
+// SetErasureInterval replaces DefaultErasureInterval, which bounds the age of the recorded changes.
+func (p *MaintenancePlanner) SetErasureInterval(interval time.Duration) {
+	p.planner.ErasureInterval = interval
 }
 
 // Plan returns the next bounded step of maintenance. The caller commits the commands as one batch

@@ -44,11 +44,19 @@ func TestRemovalOfAnOlderVersionKeepsTheHiddenDate(t *testing.T) {
 	require.True(t, f.resolveObject("photos", "photo", model.LatestVersion).SharesDate)
 }
 
+// commitWithFutureDate returns the date of a command that commits while the cluster time is an hour ahead.
+func (f *fixture) commitWithFutureDate(command indexcmd.Command) time.Time {
+	f.now = f.now.Add(time.Hour)
+	date := time.UnixMilli(f.requireCommit(command).ModifiedAt)
+	f.setClock(-time.Hour)
+	return date
+}
+
 func TestNewObjectDoesNotInheritTheDateOfADeletedOne(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
-	f.commitWithClockOffset(time.Hour, f.buildPut(bucket, "photo"))
+	f.commitWithFutureDate(f.buildPut(bucket, "photo"))
 	f.requireCommit(buildDelete(bucket, "photo", model.LatestVersion))
 	require.Equal(t, f.now.Unix(), f.commitWithClockOffset(0, f.buildPut(bucket, "photo")).Unix())
 }
@@ -57,7 +65,7 @@ func TestNewObjectsRecordTheLaterDateOfADeletedOne(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
-	deletedDate := f.commitWithClockOffset(time.Hour, f.buildPut(bucket, "photo"))
+	deletedDate := f.commitWithFutureDate(f.buildPut(bucket, "photo"))
 	f.requireCommit(buildDelete(bucket, "photo", model.LatestVersion))
 	for range 2 {
 		f.requireCommit(f.buildPut(bucket, "photo"))
@@ -70,7 +78,7 @@ func TestNewObjectsRecordTheLaterDateOfADeletedOne(t *testing.T) {
 func TestRecreatedBucketKeepsTheDatesOfDeletedObjects(t *testing.T) {
 	t.Parallel()
 	for _, clockOffset := range []time.Duration{0, time.Hour} {
-		f := newFixture(t, 1)
+		f := newFixtureWithFormat(t, 1, model.Format4)
 		bucket := f.createBucket(model.Bucket{Name: "photos"})
 		deletedDate := f.commitWithClockOffset(clockOffset, f.buildPut(bucket, "photo"))
 		f.requireCommit(buildDelete(bucket, "photo", model.LatestVersion))
@@ -91,7 +99,7 @@ func TestRemovalOfAMarkerRecordsTheLaterDateOfARemovedVersion(t *testing.T) {
 	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled})
 	f.requireCommit(f.buildPut(bucket, "photo"))
 	marker := f.requireCommit(buildDelete(bucket, "photo", model.LatestVersion))
-	removedDate := f.commitWithClockOffset(time.Hour, f.buildPut(bucket, "photo"))
+	removedDate := f.commitWithFutureDate(f.buildPut(bucket, "photo"))
 	f.requireCommit(buildDelete(bucket, "photo", f.resolveObject("photos", "photo", model.LatestVersion).Version))
 	f.requireCommit(buildDelete(bucket, "photo", marker.Version))
 	require.Equal(t, removedDate.Unix(), f.resolveObject("photos", "photo", model.LatestVersion).HiddenDate)
@@ -100,7 +108,7 @@ func TestRemovalOfAMarkerRecordsTheLaterDateOfARemovedVersion(t *testing.T) {
 func TestOverwriteOfAFutureDateRecordsTheTimeOfTheWrite(t *testing.T) {
 	t.Parallel()
 	for _, settings := range []model.Bucket{{Name: "photos"}, {Name: "photos", Versioning: model.VersioningEnabled}} {
-		f := newFixture(t, 1)
+		f := newFixtureWithFormat(t, 1, model.Format4)
 		bucket := f.createBucket(settings)
 		f.commitWithClockOffset(time.Hour, f.buildPut(bucket, "photo"))
 		f.requireCommit(f.buildPut(bucket, "photo"))

@@ -10,13 +10,12 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/controller"
-	"photostore/test/knownbug"
 )
 
 // checkStoppedMirror corrects a shared clock that is an hour fast after a mirror's last report. It returns an error
 // if, after elapsed, the status claims that the mirror has sent a delete that followed the correction.
 func checkStoppedMirror(t *testing.T, elapsed time.Duration) error {
-	f := newFixture(t, 1)
+	f := newFixtureWithFormat(t, 1, model.Format4)
 	f.advanceTime(time.Hour, time.Hour)
 	f.requireCommit(indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{
 		Report: model.MirrorReport{Name: "second", ErasedUntil: f.now.UnixMilli()}, UsesSourceClock: true,
@@ -55,7 +54,7 @@ func TestOnlyANewPassRaisesAMirrorsErasure(t *testing.T) {
 }
 
 func TestBackwardStepIsSubtractedFromAMirrorsReport(t *testing.T) {
-	f := newFixture(t, 1)
+	f := newFixtureWithFormat(t, 1, model.Format4)
 	buildReport := func() model.MirrorReport {
 		present := f.now.UnixMilli()
 		return model.MirrorReport{Name: "second", ReportedAt: present, CurrentAt: present, ErasedUntil: present}
@@ -70,7 +69,7 @@ func TestBackwardStepIsSubtractedFromAMirrorsReport(t *testing.T) {
 	require.Equal(t, []model.MirrorReport{expected}, f.ListMirrors())
 }
 
-func TestKnownBugCorrectedSlowClockAgesAStoppedMirror(t *testing.T) {
+func TestCorrectedSlowClockDoesNotAgeAStoppedMirror(t *testing.T) {
 	f := newFixture(t, 1)
 	f.advanceTime(time.Hour, time.Minute)
 	reportedAt := f.now
@@ -81,9 +80,5 @@ func TestKnownBugCorrectedSlowClockAgesAStoppedMirror(t *testing.T) {
 		f.now = f.now.Add(step)
 		f.advanceTime(time.Minute, 30*time.Second)
 	}
-	var violation error
-	if excess := reportedAt.Sub(time.UnixMilli(f.ListMirrors()[0].CurrentAt)); excess > time.Minute {
-		violation = fmt.Errorf("the mirror's lag is %s too large", excess)
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.Equal(t, reportedAt.UnixMilli(), f.ListMirrors()[0].CurrentAt)
 }

@@ -8,10 +8,13 @@ import (
 	"photostore/internal/cluster/model"
 )
 
+// DefaultErasureInterval separates the passes of EraseDeletedRows unless the operator sets another interval.
+const DefaultErasureInterval = 24 * time.Hour
+
 // GetAppliedTime returns the applied log index, and a time before which every acknowledged change precedes it.
 func (x *Index) GetAppliedTime() (model.LogIndex, time.Time) {
 	state := x.state.Load()
-	return state.Position.Index, time.UnixMilli(max(state.WallTime, state.LeaderTime))
+	return state.Position.Index, time.UnixMilli(state.LimitByClusterTime(max(state.WallTime, state.LeaderTime)))
 }
 
 // GetDatabaseName returns a name that changes whenever Install replaces the files.

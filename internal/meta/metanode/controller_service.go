@@ -90,7 +90,8 @@ func (n *node) assembleStatus(runner *controller.Runner) *statusapi.Status {
 	status.Leader = n.group.GetStatus().LeaderName
 	status.MetaNodes = n.group.ListMembers()
 	status.Gateways = n.gateways.listGateways(time.Now(), n.index.ListGateways())
-	status.Mirrors = controller.DescribeMirrors(n.readMemberTime(), n.index.ListMirrors())
+	status.Mirrors = controller.DescribeMirrors(n.readClusterTime(), n.index.ListMirrors())
+	status.Clock = n.describeClock()
 	controller.Summarize(status)
 	n.upgrades.AddToStatus(status)
 	return status
@@ -113,10 +114,13 @@ func (n *leaderTerm) GetView() controller.View {
 	}
 }
 
-// readLatestOffset returns groupClock.latest, by which the index dates backups, minus this node's time.
+// readLatestOffset returns the members' time, by which the index dates backups, minus this node's.
 func (n *leaderTerm) readLatestOffset() time.Duration {
-	_, latest, _ := n.readWallTime()
-	return time.Until(latest)
+	now := time.Now()
+	if members := n.clock.readMembers(now); !members.IsZero() {
+		return members.Latest.Sub(now)
+	}
+	return 0
 }
 
 // ProposeChange implements controller.Cluster.

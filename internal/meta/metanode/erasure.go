@@ -21,11 +21,12 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/index"
 )
 
 const (
 	// DefaultErasureInterval applies if Config.ErasureInterval is zero.
-	DefaultErasureInterval = 24 * time.Hour
+	DefaultErasureInterval = index.DefaultErasureInterval
 	erasureProgressVersion = 1
 	// After each step the node rests for erasurePauseFactor times its duration, and for at least
 	// 1/maxErasureStepsPerInterval of the interval, which is 10 s by default.
@@ -61,7 +62,8 @@ type erasureProgress struct {
 	// RewrittenAt is set while a pass waits for the earlier checkpoints, which keep the former files.
 	RewrittenAt time.Time `json:"rewritten_at,omitzero"`
 	// OldestCompletion is when the oldest multipart upload that had its record at Start was completed.
-	// That record keeps the key and the attributes of an object that may have been deleted since.
+	// That record keeps the key and the attributes of an object that may have been deleted since. So does a recorded
+	// change, whose time counts here too.
 	OldestCompletion time.Time `json:"oldest_completion,omitzero"`
 	// ErasedUntil is the PreviousStart of the last complete pass, or its OldestCompletion if that is earlier.
 	ErasedUntil time.Time `json:"erased_until"`
@@ -146,7 +148,7 @@ func (n *node) loadErasureProgress(path string) (progress erasureProgress) {
 
 // runErasure runs a pass in each interval until ctx ends.
 func (n *node) runErasure(ctx context.Context, indexDirectory string, config *Config) {
-	interval := cmp.Or(config.ErasureInterval, DefaultErasureInterval)
+	interval := n.erasureInterval
 	erasedUntil := promauto.With(config.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "photostore_index_erased_until_seconds",
 		Help: "Unix time before which every deleted key and attribute has left this node's files, or 0.",
@@ -191,8 +193,9 @@ func (n *node) runErasureStep(ctx context.Context, progress *erasureProgress, in
 			return err
 		}
 		progress.PreviousStart, progress.Start, progress.OldestCompletion = progress.Start, n.markErasure(), time.Time{}
-		if completedAt := uploads[0].OldestCompletion; completedAt != 0 {
-			progress.OldestCompletion = time.UnixMilli(completedAt)
+		completedAt, changedAt := uploads[0].OldestCompletion, uploads[0].OldestChange
+		if oldest := min(cmp.Or(completedAt, changedAt), cmp.Or(changedAt, completedAt)); oldest != 0 {
+			progress.OldestCompletion = time.UnixMilli(oldest)
 		}
 		progress.Log, progress.Index = pebblewipe.Cursor{}, pebblewipe.Cursor{}
 	}

@@ -85,9 +85,9 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 	if err := n.rollbacks.confirmTerm(ctx, n.group.GetStatus().Term); err != nil {
 		return nil, err
 	}
-	_, indexTime := n.index.GetAppliedTime()
-	if !n.hasAdvancedClock.Load() && needsClockAdvance(request, indexTime, time.Now()) {
-		return nil, model.Errorf(model.CodeNotLeader, "this metadata node has not advanced the cluster's clock yet")
+	stamped, err := n.stampBatch(n.group.GetStatus().Term, request.Batch, request.ClientTime)
+	if err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
@@ -95,7 +95,7 @@ func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*
 	var clock arrivals.Clock
 	result, _, err := n.group.ProposeInOrder(ctx, func(term uint64, logGrewAt time.Time) (batch []byte) {
 		n.arrivals.BeginTerm(term, logGrewAt)
-		batch, clock = n.arrivals.AdmitBatch(term, time.Now(), request.Batch, request.Timing)
+		batch, clock = n.arrivals.AdmitBatch(term, time.Now(), stamped, request.Timing)
 		return batch
 	})
 	if request.Operator != "" {

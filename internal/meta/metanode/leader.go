@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"photostore/internal/base/wait"
@@ -27,8 +26,6 @@ type leaderTerm struct {
 	// client commits the leader's own commands, by the same path as any other client's. It ends with
 	// the term, because its witness may belong to a branch of the log that the node discards later.
 	client *metaclient.Client
-	// clock is nil until a majority has answered pollClocks.
-	clock atomic.Pointer[groupClock]
 }
 
 // runLeaderDuties runs a new controller and a new maintenance planner for each term that this node leads.
@@ -50,7 +47,6 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		n.controller.Store(runner)
 		var duties sync.WaitGroup
 		duties.Go(func() { runner.Run(termCtx) })
-		duties.Go(func() { term.runClockPolls(termCtx) })
 		duties.Go(func() { term.runMaintenance(termCtx) })
 		duties.Go(func() { term.runGatewayUpdates(termCtx) })
 		duties.Go(func() { term.runProgressUpdates(termCtx, runner) })
@@ -59,24 +55,23 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		n.controller.Store(nil)
 		duties.Wait()
 		term.client.Close()
-		n.hasAdvancedClock.Store(false)
 	}
 }
 
 func (n *leaderTerm) runMaintenance(ctx context.Context) {
 	planner := index.NewMaintenancePlanner(n.index)
+	planner.SetErasureInterval(n.erasureInterval)
 	start := time.Now()
 	wait.RunSteps(ctx, nil, func() time.Duration {
-		earliest, latest, isKnown := n.readWallTime()
-		if !isKnown {
-			return clockWaitInterval
+		members := n.clock.readMembers(time.Now())
+		if members.IsZero() {
+			return clockRetryInterval
 		}
-		commands := append(planner.Plan(time.Since(start), earliest), n.planIDKey()...)
+		commands := append(planner.Plan(time.Since(start), members.Earliest), n.planIDKey()...)
 		if position := slices.IndexFunc(commands, isClockAdvance); position >= 0 {
-			commands[position].Maintenance.LatestWallTime = latest.UnixMilli()
+			commands[position].Maintenance.LatestWallTime = members.Latest.UnixMilli()
 			commands[position].Maintenance.HasSingleClock = n.group.GetStatus().CountVoters() == 1
 			commands[position].Maintenance.MayHaveForked = n.rollbacks.assessFork()
-			defer n.hasAdvancedClock.Store(true)
 		}
 		if update := n.planIndexFull(time.Since(start)); update != nil {
 			commands = append(commands, indexcmd.Command{UpdateSettings: update})
@@ -86,6 +81,10 @@ func (n *leaderTerm) runMaintenance(ctx context.Context) {
 		}
 		return maintenanceInterval
 	})
+}
+
+func isClockAdvance(command indexcmd.Command) bool {
+	return command.Maintenance != nil && command.Maintenance.AdvanceClock != nil
 }
 
 // runProgressUpdates keeps the size of the current movement in the index, so that the next leader

@@ -3,6 +3,7 @@
 package metanode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,8 +65,8 @@ type node struct {
 	logger *slog.Logger
 	// arrivals is used only inside group.ProposeInOrder.
 	arrivals arrivals.Table
-	// hasAdvancedClock is set once this node has done so in the term that it leads.
-	hasAdvancedClock atomic.Bool
+	// erasureInterval is Config.ErasureInterval, or its default.
+	erasureInterval time.Duration
 	// listings has a unit for each listing that is being read.
 	listings *semaphore.Weighted
 	// erasure is a copy of the newest progress, or nil just after the start.
@@ -79,8 +80,8 @@ type node struct {
 	gateways   gatewayRegistry
 	witnesses  *witnessWriter
 	rollbacks  *rollbackCheck
-	clocks     clockHistory
 	upgrades   *upgrade.Runner
+	clock      clusterClock
 }
 
 // Run serves until ctx ends or the disk fails. A leader hands over before it returns.
@@ -117,6 +118,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	n := &node{logger: config.Logger, listings: semaphore.NewWeighted(memory.getListingCount())}
+	n.erasureInterval = cmp.Or(config.ErasureInterval, DefaultErasureInterval)
 	n.objectCommandLog.Interval = objectCommandLogInterval
 	reserve := &ballast{
 		nodeDirectory: config.Directory, path: filepath.Join(raftDirectory, ballastName), logger: config.Logger,
@@ -163,14 +165,14 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.registerIndexHandlers(server)
 	n.registerQuorumReadHandler(server)
 	n.registerControllerHandlers(server)
-	controller.RegisterMirrorMetrics(config.Metrics, n.readMemberTime, n.index.ListMirrors)
+	controller.RegisterMirrorMetrics(config.Metrics, n.readClusterTime, n.index.ListMirrors)
 	config.Metrics.MustRegister(controller.NewCollector(n.controller.Load), upgrade.NewCollector(n.buildLocalStatus))
 	config.SetReadinessCheck(n.group.CheckReady)
 
 	ctx, stop := context.WithCancelCause(ctx)
 	var workers sync.WaitGroup
 	workers.Go(func() { n.runLeaderDuties(ctx) })
-	workers.Go(func() { n.runFollowerClockPolls(ctx) })
+	workers.Go(func() { n.runClockPolls(ctx) })
 	workers.Go(func() { n.rollbacks.run(ctx) })
 	// The commits that are in progress during a handover still need it.
 	witnessCtx, stopWitnesses := context.WithCancel(context.WithoutCancel(ctx))

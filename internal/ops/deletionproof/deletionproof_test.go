@@ -56,6 +56,16 @@ func TestVersionIsHeldFromTheWriteOfAMarkerWithAFutureDate(t *testing.T) {
 	require.Zero(t, countHeldVersions(history, 15, false))
 }
 
+func TestVersionIsHeldAlthoughItsMarkerHasADateThatAClockResetTookBack(t *testing.T) {
+	history := indexread.KeyHistory{
+		{Version: 2, ModifiedAt: 1020, IsDeleteMarker: true, Origin: model.VersionOrigin{IsKnown: true, Predecessor: 1}},
+		{Version: 1, ModifiedAt: 10},
+	}
+	indexread.ApplyClockResets([]indexread.KeyHistory{history}, []model.ClockReset{{LastID: 2, FormerTime: 1030, Time: 30}})
+	require.Equal(t, 2, countHeldVersions(history, 25, false))
+	require.Zero(t, countHeldVersions(history, 15, false))
+}
+
 func TestVersionIsHeldFromItsOwnTimeIfItsSuccessorMayBeGone(t *testing.T) {
 	for name, origin := range map[string]model.VersionOrigin{
 		"removed delete marker": {IsKnown: true},

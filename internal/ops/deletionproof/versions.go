@@ -14,13 +14,21 @@ import (
 
 func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err error) {
 	var clearedBuckets []Holder
-	listing, _, err := c.index.Query(ctx, indexquery.Query{ListBuckets: true})
+	listing, state, err := c.index.Query(ctx, indexquery.Query{ListBuckets: true})
 	if err != nil {
 		return nil, err
 	}
 	descriptors, err := c.newDescriptorSearch(ctx)
 	if err != nil {
 		return nil, err
+	}
+	var resets []model.ClockReset
+	if state.Format >= model.Format5 {
+		result, _, err := c.index.Query(ctx, indexquery.Query{Clock: true})
+		if err != nil {
+			return nil, err
+		}
+		resets = result.Clock.ClockResets
 	}
 	isSelected := func(bucket model.Bucket) bool { return c.Bucket == "" || bucket.Name == c.Bucket }
 	if c.Bucket != "" && !slices.ContainsFunc(listing.Buckets, isSelected) {
@@ -34,6 +42,7 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 		keyCount, heldCount, example := 0, 0, ""
 		err := indexread.WalkKeys(ctx, c.index, bucket.ID, c.Prefix, func(keys []indexread.KeyHistory) error {
 			indexread.ApplyWriteTimes(keys)
+			indexread.ApplyClockResets(keys, resets)
 			if err := c.applyUploadTimes(ctx, bucket.Name, keys); err != nil {
 				return err
 			}

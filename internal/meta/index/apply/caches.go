@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -18,6 +19,8 @@ type Caches struct {
 	storedUsage map[model.BucketID]indexquery.Usage
 	newBlobs    *blobFilter
 	gaps        rows.HistoryGaps
+	// encodedChanges has the changes of the batch that is being applied, for each change.Log.
+	encodedChanges [change.LogCount][]byte
 	// backdatableUploads has every row of rows.TableBackdatable, and may have active uploads that lost theirs.
 	backdatableUploads map[indexcmd.ObjectKey][]model.UploadID
 	// retryExpiries has the period from which no call of a slot has a current row in rows.TableRetry.

@@ -215,6 +215,9 @@ func (t *Transaction) updateBucket(command *indexcmd.UpdateBucket) error {
 	if command.SetLifecycle {
 		t.limitMaxWallTime(bucket.Lifecycle)
 	}
+	if t.Format >= model.Format5 && previous.Versioning == model.VersioningOff && bucket.VersionedAt != 0 {
+		t.recordBucketLoss(bucket.ID, t.ChangeTime) // No delete has left a marker so far.
+	}
 	if bucket.Versioning != previous.Versioning {
 		t.forbidBackdatingInBucket(bucket.ID)
 	}
@@ -238,6 +241,9 @@ func (t *Transaction) deleteBucket(id model.BucketID) error {
 	t.editConfig()
 	if bucket.Versioning != model.VersioningOff && t.Format >= model.Format4 {
 		t.Settings.VersionedBucketDeletedAt = max(t.Settings.VersionedBucketDeletedAt, t.LeaderTime, t.batch.time)
+	}
+	if bucket.Versioning != model.VersioningOff && t.Format >= model.Format5 {
+		t.deleteRow(rows.TableBucketLoss.EncodeNumber(uint64(id)))
 	}
 	delete(t.BucketsByID, id)
 	delete(t.BucketsByName, bucket.Name)

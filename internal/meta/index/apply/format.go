@@ -26,6 +26,11 @@ func (t *Transaction) upgradeFormat(format model.Format) error {
 	if t.Format < model.Format4 && format >= model.Format4 {
 		t.recordUntrackedErasures()
 	}
+	// The first entry has no stamp, and its time is that of one member.
+	if isInitialized := t.batch.clientTime != 0; t.Format < model.Format5 && format >= model.Format5 && isInitialized {
+		t.startClusterTime()
+		t.startChangeLogs()
+	}
 	t.Format = max(t.Format, format)
 	return nil
 }

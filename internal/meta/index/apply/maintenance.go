@@ -38,6 +38,8 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 		}
 	case command.ExpireAttributes != nil && t.Format >= model.Format4:
 		t.expireAttributes(command.ExpireAttributes)
+	case command.TrimChanges != nil && t.Format >= model.Format5:
+		t.trimChanges(command.TrimChanges)
 	case command.ExpireVersion != nil:
 		expiry := command.ExpireVersion
 		t.recordDependentChange(expiry.Target)
@@ -76,12 +78,14 @@ func (t *Transaction) advanceClock(step *indexcmd.Maintenance) {
 		t.WallTime, t.MaxWallTime = min(command.WallTime, max(t.WallTime+elapsed, t.GatewayTime)), 0
 		t.SingleClock = nil
 	}
-	if t.Format >= model.Format4 {
+	if t.Format == model.Format4 {
 		t.correctMirrorTimes(max(t.LeaderTime, t.MinTimestamp) + elapsed - max(command.WallTime, step.LatestWallTime))
-		t.MinTimestamp = step.LatestWallTime
 		if command.Uptime/time.Second > t.Uptime/time.Second {
 			t.UptimeSecondIndex = t.batch.index
 		}
+	}
+	if t.Format >= model.Format4 {
+		t.MinTimestamp = step.LatestWallTime
 	}
 	t.Uptime = command.Uptime
 	if t.Format >= model.Format2 {
@@ -113,7 +117,10 @@ func (t *Transaction) startGeneration() {
 }
 
 func (t *Transaction) recordGenerationEnd() {
-	end := indexquery.GenerationEnd{Generation: t.Generation, Time: t.LeaderTime, PurgedBelow: t.Generation + 1}
+	end := indexquery.GenerationEnd{
+		Generation: t.Generation, Time: t.LimitByClusterTime(t.LeaderTime),
+		PurgedBelow: t.Generation + 1,
+	}
 	if oldest := t.ReadOldestPendingRow(&t.Reader); oldest != nil {
 		end.PurgedBelow = oldest.Generation
 	}

@@ -77,30 +77,6 @@ func (t *Transaction) checkMutation(m *mutation) error {
 	return t.checkWriteCondition(m.condition, m.key)
 }
 
-// recordChange follows the writes of m. version is the one that m has added, edited or removed.
-func (t *Transaction) recordChange(m *mutation, version *model.Object) {
-	recorded := change.Change{
-		Cursor: change.Cursor{LogIndex: t.batch.index, Position: t.batch.position},
-		Time:   t.batch.time, Kind: m.kind, Bucket: m.key.Bucket, Key: m.key.Key,
-		Version:  change.DescribeVersion(version),
-		IsExpiry: m.isExpiry, SetsTags: m.setsTags, SetsACL: m.setsACL,
-	}
-	if m.key.current != nil {
-		recorded.ReplacedVersion = m.key.current.Version
-	}
-	current, isLoaded := t.CurrentRows[m.key.ObjectKey]
-	if !isLoaded {
-		current = m.key.current
-	}
-	if current != nil {
-		recorded.CurrentVersion = current.Version
-	}
-	if m.destroyed != nil {
-		recorded.Destroyed = change.DescribeVersion(&m.destroyed.Object)
-	}
-	t.batch.versionChanges = append(t.batch.versionChanges, recorded)
-}
-
 func describeVersion(object *model.Object) indexcmd.CommandResult {
 	return indexcmd.CommandResult{
 		Version:        object.Version,

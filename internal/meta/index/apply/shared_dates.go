@@ -22,14 +22,25 @@ func (t *Transaction) isDateShared(key keyState, object *model.Object) bool {
 
 // findLaterHiddenDate returns model.Object.HiddenDate for an object that is about to become the current one of key.
 func (t *Transaction) findLaterHiddenDate(key keyState, object *model.Object) int64 {
-	date := max(object.ModifiedAt, object.PromotedAt) / millisecondsPerSecond
-	if t.Format < model.Format4 || date >= t.MaxHiddenDate {
-		return 0
+	date, hiddenDate := max(object.ModifiedAt, object.PromotedAt)/millisecondsPerSecond, int64(0)
+	if t.Format >= model.Format5 && key.current != nil {
+		hiddenDate = t.getHighestDate(&key.current.Object) // It is later only if it precedes a model.ClockReset.
 	}
-	if hiddenDate := t.ReadHiddenDate(key.hashName()).GetDate(key.hashName()); hiddenDate > date {
+	if t.Format >= model.Format4 && date < t.MaxHiddenDate {
+		hiddenDate = max(hiddenDate, t.ReadHiddenDate(key.hashName()).GetDate(key.hashName()))
+	}
+	if hiddenDate > date {
 		return hiddenDate
 	}
 	return 0
+}
+
+// getHighestDate returns the highest date that a client can have seen under the key of a current object.
+func (t *Transaction) getHighestDate(object *model.Object) int64 {
+	if t.Format < model.Format5 {
+		return object.ModifiedAt / millisecondsPerSecond
+	}
+	return max(object.ModifiedAt/millisecondsPerSecond, object.HiddenDate)
 }
 
 func hasSameDate(first, second *model.Object) bool {
@@ -60,7 +71,10 @@ func (t *Transaction) recordHiddenDate(key keyState) {
 	if t.Format < model.Format4 || key.current == nil {
 		return
 	}
-	date, minDate := key.current.ModifiedAt/millisecondsPerSecond, t.selectTimestamp(0)/millisecondsPerSecond
+	date, minDate := t.getHighestDate(&key.current.Object), t.Time/millisecondsPerSecond
+	if t.Format < model.Format5 {
+		minDate = t.selectTimestamp(0) / millisecondsPerSecond
+	}
 	if date < minDate {
 		return
 	}

@@ -6,6 +6,8 @@ import (
 	"photostore/internal/cluster/model"
 )
 
+// Before model.Format5, the clients' clocks gave the timestamps. These rules replay the logs of those formats.
+
 const (
 	// maxClientClockLag is how far Batch.Time may trail the wall time and still be stored, before model.Format4.
 	maxClientClockLag     = time.Minute
@@ -34,7 +36,7 @@ func (t *Transaction) selectTimestamp(clientTime int64) int64 {
 // Conditional reads compare whole seconds, so a version that follows one from a faster clock gets a later
 // second. That happens only once in each second of the uptime, or a hot key's time would outrun the clocks.
 func (t *Transaction) selectVersionTime(key keyState) int64 {
-	if t.Format < model.Format4 {
+	if t.Format != model.Format4 {
 		return t.batch.time
 	}
 	t.VersionTime = t.batch.time

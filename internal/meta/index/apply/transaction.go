@@ -9,7 +9,6 @@ import (
 	"fmt"
 
 	"photostore/internal/base/codec"
-	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -71,8 +70,6 @@ type batchScope struct {
 	// replacedIndexes has keyState.WrittenIndex for each key whose current version the batch has changed.
 	replacedIndexes map[indexcmd.ObjectKey]model.LogIndex
 	changes         []rows.ChangeHash
-	// versionChanges has the results of the commands so far.
-	versionChanges []change.Change
 	// work is what the commands so far have spent of MaxWorkPerBatch.
 	work          int
 	releasedBlobs []model.BlobRef
@@ -201,8 +198,8 @@ func encodeRefusal(code model.Code, format string, arguments ...any) []byte {
 }
 
 func (t *Transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch) []byte {
-	t.batch.index, t.batch.clientTime, t.batch.time = index, batch.Time, t.selectTimestamp(batch.Time)
-	t.batch.work, t.batch.versionChanges = 0, t.batch.versionChanges[:0]
+	t.batch.index, t.batch.clientTime, t.batch.time = index, batch.Time, t.advanceTime(batch)
+	t.batch.work = 0
 	results := make([]indexcmd.CommandResult, len(batch.Commands))
 	for i := range batch.Commands {
 		t.batch.position, t.batch.knownIndex = i, batch.KnownIndex
@@ -221,6 +218,7 @@ func (t *Transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch)
 		results[i] = result
 	}
 	t.storeChanges()
+	t.storeChangeLogs()
 	t.storePendingDeletions()
 	t.Statistics.CommandCount += len(results)
 	batchResult := indexcmd.BatchResult{Results: results}
@@ -282,6 +280,8 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		err = t.changeMap(command.MapChange)
 	case command.UpdateMirror != nil && t.Format >= model.Format3:
 		return t.updateMirror(command.UpdateMirror)
+	case command.SetClock != nil && t.Format >= model.Format5:
+		return t.setClock(command.SetClock)
 	case command.UpdateGateways != nil && t.Format >= model.Format3:
 		t.updateGateways(command.UpdateGateways)
 	case command.SetLogNodes != nil && t.Format >= model.Format5:

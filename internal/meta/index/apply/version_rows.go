@@ -46,7 +46,7 @@ func (t *Transaction) addVersion(m *mutation) {
 	if object.IsDeleteMarker {
 		t.insertHistoryRow(key.ObjectKey, row)
 		t.replaceCurrentRow(key, nil)
-		if t.Format >= model.Format4 {
+		if t.Format == model.Format4 {
 			t.MaxMarkerTime = max(t.MaxMarkerTime, object.ModifiedAt)
 		}
 	} else {

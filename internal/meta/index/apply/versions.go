@@ -104,7 +104,10 @@ func (t *Transaction) recordRemovedDelete(key keyState, removed *rows.Version) {
 		deletedAt = max(deletedAt, removed.PromotedAt, t.batch.time)
 	}
 	if deletedAt > t.ReadRemovedDeleteTime(key.ObjectKey) {
-		t.setRow(rows.EncodeRemovedDeleteKey(key.ObjectKey), binary.AppendUvarint(nil, uint64(deletedAt)))
+		t.setRow(rows.EncodeRemovedDeleteKey(key.ObjectKey), rows.EncodeTime(deletedAt))
+	}
+	if t.Format >= model.Format5 {
+		t.recordBucketLoss(key.Bucket, min(deletedAt, t.Time))
 	}
 }
 

@@ -30,6 +30,8 @@ const (
 type Planner struct {
 	// SampleRowKeys returns row keys that are spread over the whole index.
 	SampleRowKeys func() ([][]byte, error)
+	// ErasureInterval separates the passes that remove deleted keys from the members' files.
+	ErasureInterval time.Duration
 
 	// uptimeOffset converts the time since leadership began into the cluster's uptime.
 	uptimeOffset  time.Duration
@@ -65,10 +67,12 @@ func (p *Planner) PlanStep(v *query.View, elapsed time.Duration, now time.Time) 
 		p.nextUsageStep = elapsed + usageStepInterval
 		steps = append(steps, &indexcmd.Maintenance{CountUsage: true})
 	}
+	steps = append(steps, p.planChangeLogs(v)...)
 	p.sessions.runStep(v, elapsed, func() bool { return p.planSessions(v, &steps) })
 	p.uploads.runStep(v, elapsed, func() bool { return p.planUploads(v, &steps) })
-	// A restored index may have a lifecycle rule that was removed after the backup.
-	if !v.Settings.IsClosed {
+	// A restored index may have a lifecycle rule that was removed after the backup. A delete marker from a
+	// cluster time that lags would let the version below it expire early.
+	if !v.Settings.IsClosed && v.LeaderTime-v.LimitByClusterTime(v.LeaderTime) <= model.MaxUnconfirmedClockStep.Milliseconds() {
 		steps = append(steps, p.lifecycle.planStep(v, elapsed)...)
 	}
 	return steps

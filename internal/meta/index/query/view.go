@@ -57,7 +57,13 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 	case query.Restores:
 		result.Restores = &indexquery.RestoreHistory{Points: v.RestorePoints, DeletionFloor: v.DeletionFloor}
 	case query.OldestCompletion:
-		result.OldestCompletion = v.findOldestCompletion()
+		result.OldestCompletion, result.OldestChange = v.findOldestCompletion(), v.findOldestChange()
+	case query.Changes != nil:
+		result.Changes, err = v.readChanges(query.Changes)
+	case query.Clock:
+		result.Clock = &v.ClusterClock
+	case query.BucketLoss != 0:
+		result.BucketLossTime = v.ReadBucketLossTime(query.BucketLoss)
 	case query.LastID:
 		result.LastID = v.LastID
 	case len(query.RemovedDeletes) > 0:

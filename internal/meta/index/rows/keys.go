@@ -62,6 +62,12 @@ const (
 	// TableHiddenDate has the result of Reader.ReadHiddenDate for each slot of a ChangeHash.
 	TableHiddenDate Table = 'h'
 
+	// TableBucketLoss has the result of Reader.ReadBucketLossTime for each bucket.
+	TableBucketLoss Table = 'M'
+	// TableChangeLog and TableDestructionLog hold change.LogAll and change.LogDestructions, by log index.
+	TableChangeLog      Table = 'a'
+	TableDestructionLog Table = 'A'
+
 	TableUsage Table = 'U'
 
 	TableUpload Table = 'u'

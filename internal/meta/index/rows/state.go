@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -87,6 +88,19 @@ type Header struct {
 	ForkTime int64 `cbor:"151,keyasint,omitempty"`
 	// MinKeySequence is the lowest model.DataKey.Sequence that may seal a new blob. It is stored from model.Format4.
 	MinKeySequence uint32 `cbor:"271,keyasint,omitempty"`
+
+	// The remaining fields need model.Format5. It uses no VersionTime, UptimeSecondIndex or MaxMarkerTime.
+
+	model.ClusterClock
+	ChangeLogs [change.LogCount]ChangeLogState `cbor:"582,keyasint,omitzero"`
+}
+
+// LimitByClusterTime returns timestamp, but from model.Format5 on at most the cluster time.
+func (h *Header) LimitByClusterTime(timestamp int64) int64 {
+	if h.Format < model.Format5 {
+		return timestamp
+	}
+	return min(timestamp, h.Time)
 }
 
 // State is the part of the index that is also held in memory. Its size does not depend on the

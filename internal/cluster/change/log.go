@@ -1,0 +1,41 @@
+package change
+
+import "photostore/internal/cluster/model"
+
+// Log names a sequence of changes that the index stores from model.Format5 on. The values are stored.
+type Log uint8
+
+const (
+	// LogAll has every change, for about one collection grace period.
+	LogAll Log = iota
+	// LogDestructions has the changes that destroy a version in a bucket that has or had versioning. They are few, so
+	// it reaches back for most of an erasure interval.
+	LogDestructions
+	// LogCount is the number of logs.
+	LogCount
+)
+
+// Horizon is the last log entry whose changes a Log lacks. It is zero if the log has all that there ever were.
+type Horizon struct {
+	Index model.LogIndex `cbor:"1,keyasint,omitempty"`
+	// Time is the entry's cluster time.
+	Time int64 `cbor:"2,keyasint,omitempty"`
+}
+
+// Query reads the changes of the log entries after After, in order.
+type Query struct {
+	Log   Log            `cbor:"1,keyasint,omitempty"`
+	After model.LogIndex `cbor:"2,keyasint,omitempty"`
+	// Bucket, unless zero, and Prefix select the keys.
+	Bucket model.BucketID `cbor:"3,keyasint,omitempty"`
+	Prefix string         `cbor:"4,keyasint,omitempty"`
+}
+
+// Page answers a Query with whole log entries. The reader has missed changes if Horizon.Index exceeds Query.After.
+type Page struct {
+	Changes []Change `cbor:"1,keyasint,omitempty"`
+	// End is the After of the next page. Unless IsTruncated is set, it is the last applied entry.
+	End         model.LogIndex `cbor:"2,keyasint,omitempty"`
+	IsTruncated bool           `cbor:"3,keyasint,omitempty"`
+	Horizon     Horizon        `cbor:"4,keyasint,omitzero"`
+}

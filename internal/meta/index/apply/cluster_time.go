@@ -1,0 +1,80 @@
+package apply
+
+import (
+	"slices"
+	"time"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// maxClockResetCount bounds the header.
+	maxClockResetCount = 8
+	// maxSetClockDifference is how far a SetClock may differ from the members' last reading. It covers the delays of both.
+	maxSetClockDifference = 10 * time.Second
+)
+
+// advanceTime returns the timestamp for the records of batch.
+func (t *Transaction) advanceTime(batch *indexcmd.Batch) int64 {
+	if t.Format < model.Format5 {
+		return t.selectTimestamp(batch.Time)
+	}
+	if stamp := batch.Stamp; stamp == nil {
+		t.Time = max(t.Time, batch.Time) // No leader has proposed the batch. A tool applies it to its own index.
+	} else if stamp.ResetIndex == t.GetLastClockReset().Index {
+		t.Time = max(t.Time, stamp.Time)
+	}
+	if t.SingleClock != nil {
+		t.SingleClock = t.SingleClock.AddTimestamp(t.Time)
+	}
+	return t.Time
+}
+
+// startClusterTime begins at the members' time, in an index that has had an earlier format.
+func (t *Transaction) startClusterTime() {
+	t.Time = max(t.batch.time, t.VersionTime, t.ChangeTime, t.MaxMarkerTime)
+	start := min(t.batch.time, max(t.LeaderTime, t.WallTime)+model.ClockTolerance.Milliseconds())
+	t.resetClock(model.ClockReset{Time: start, IsUpgrade: true})
+	t.VersionTime, t.UptimeSecondIndex, t.MaxMarkerTime = 0, 0, 0
+}
+
+func (t *Transaction) resetClock(reset model.ClockReset) {
+	reset.Index, reset.LastID, reset.FormerTime = t.batch.index, t.LastID, t.Time
+	kept := t.ClockResets[max(0, len(t.ClockResets)+1-maxClockResetCount):]
+	t.ClockResets = append(slices.Clone(kept), reset)
+	t.Time, t.batch.time = reset.Time, reset.Time
+}
+
+func (t *Transaction) setClock(command *indexcmd.SetClock) (result indexcmd.CommandResult, err error) {
+	if difference := time.Duration(command.Time-t.LeaderTime) * time.Millisecond; difference.Abs() > maxSetClockDifference {
+		return result, model.Errorf(model.CodeInvalidRequest,
+			"this host's clock differs from the metadata nodes' by %v; correct the clocks first", difference)
+	}
+	result.ModifiedAt = t.Time
+	if t.Time-command.Time > model.ClockTolerance.Milliseconds() {
+		t.resetClock(model.ClockReset{Time: command.Time})
+		t.limitRecordedTimes()
+	}
+	t.Time = max(t.Time, command.Time)
+	// The operator has confirmed the date. The ages that a sole voter measures stay as they are.
+	t.WallTime, t.MaxWallTime, t.GatewayTime = min(command.Time, t.LeaderTime), 0, command.Time
+	return result, nil
+}
+
+// limitRecordedTimes follows a backward step. What these times describe has happened, and whatever waits for them to
+// pass would otherwise wait for the length of the step.
+func (t *Transaction) limitRecordedTimes() {
+	settings := &t.Settings
+	for _, recorded := range []*int64{
+		&t.ChangeTime, &settings.LastBackupAt, &settings.LastArchiveAt, &settings.VersionedBucketDeletedAt,
+		&settings.RestoreEndedAt, &settings.CollectionResumedAt, &settings.PutDiscardedAt,
+	} {
+		*recorded = min(*recorded, t.Time)
+	}
+	releaseTimes := map[uint8]int64{}
+	for hash, releasedAt := range t.SealedTagReleaseTimes {
+		releaseTimes[hash] = min(releasedAt, t.Time)
+	}
+	t.SealedTagReleaseTimes = releaseTimes
+}
