@@ -14,12 +14,13 @@ import (
 
 type undoCommand struct {
 	adminFlags
+	clockFlags
 	Target      string   `arg:"" placeholder:"BUCKET[/PREFIX]" help:"A bucket with versioning, and optionally a key prefix."`
 	To          pastTime `required:"" placeholder:"TIME" help:"The time whose state returns, such as 2027-01-08T14:05:00Z, or a duration before now, such as 90m."`
 	DeletesOnly bool     `help:"Bring back what was deleted after that time, and keep later uploads and overwrites."`
 	DryRun      bool     `help:"Change nothing. Print each key's action, a tab and BUCKET/KEY."`
 
-	AssumeNoLostChanges bool `help:"After a restore, state that no overwritten key was deleted or got other tags or another ACL between the backup and that time. If the lost period was not recorded, that covers deleted keys too."`
+	AssumeNoLostChanges bool `help:"Accept a time whose changes a restore has lost. The undo then returns to the state of the backup."`
 }
 
 func (c *undoCommand) Run(ctx context.Context) error {
@@ -28,6 +29,9 @@ func (c *undoCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
+	if err := c.checkClock(ctx, client); err != nil {
+		return err
+	}
 	bucket, prefix := splitBucketAndPrefix(c.Target)
 	listing, printProgress := bufio.NewWriter(os.Stdout), newProgressPrinter()
 	printKey := func(label, key string) {
@@ -37,9 +41,9 @@ func (c *undoCommand) Run(ctx context.Context) error {
 	}
 	report, err := undo.Run(ctx, client, undo.Options{
 		Bucket: bucket, Prefix: prefix, Time: c.To.Time, UndoesOnlyDeletes: c.DeletesOnly, IsDryRun: c.DryRun,
-		AssumesNoLostChanges: c.AssumeNoLostChanges,
+		AssumesNoLostChanges: c.AssumeNoLostChanges, IgnoresClock: c.IgnoreClock,
 		OnKey: func(key string, action undo.Action) {
-			if c.DryRun || action == undo.ActionSkip || action == undo.ActionUnknown {
+			if c.DryRun || action == undo.ActionSkip || action == undo.ActionUnknown || action == undo.ActionLost {
 				printKey(string(action), key)
 			}
 		},
@@ -55,17 +59,21 @@ func (c *undoCommand) Run(ctx context.Context) error {
 	}
 	switch {
 	case c.JSON:
-		return printJSON(report)
+		err = printJSON(report)
 	case c.DryRun:
 		fmt.Fprintf(os.Stderr, "Dry run for %s: %s.\n", formatTime(c.To.Time), formatUndoCounts(report))
 	default:
-		fmt.Printf("Returned to %s: %s.\n", formatTime(c.To.Time), formatUndoCounts(report))
+		fmt.Printf("%s %s: %s.\n", selectText(report.IsComplete(), "Returned to", "Returned only in part to"),
+			formatTime(c.To.Time), formatUndoCounts(report))
 		if !report.ReversalTime.IsZero() {
-			fmt.Printf("No version was destroyed. An undo with --to %s reverses this one.\n",
+			fmt.Printf("The undo has destroyed no version. An undo with --to %s reverses it.\n",
 				report.ReversalTime.Format(time.RFC3339Nano))
 		}
 	}
-	return nil
+	if err == nil && !report.IsComplete() {
+		return errors.New("some keys cannot get their state of that time back from this cluster")
+	}
+	return err
 }
 
 func formatUndoCounts(report *undo.Report) string {
@@ -75,12 +83,13 @@ func formatUndoCounts(report *undo.Report) string {
 		counts[undo.ActionUndelete], counts[undo.ActionRevert], counts[undo.ActionHide], counts[undo.ActionSkip])
 	if count := counts[undo.ActionUnknown]; count > 0 {
 		text += fmt.Sprintf("; %d unchanged, because the index no longer shows their state of that time", count)
-		if !report.RestoredAt.IsZero() {
-			text += " (a restore may have lost the deletes of that time; to undo later ones, give a time after " +
-				report.RestoredAt.Format(time.RFC3339Nano) + " and after the deletes that you repeated; " +
-				"to revert overwrites regardless, and deletes if the lost period was not recorded, " +
-				"give --assume-no-lost-changes)"
-		}
+	}
+	if count := counts[undo.ActionLost]; count > 0 {
+		text += fmt.Sprintf("; %d lost, because the version has expired or was deleted by its ID", count)
+	}
+	if report.HasUnnamedLosses {
+		text += "; an unknown number of further keys may be lost, because versions were destroyed after that time " +
+			"and the index no longer has their names"
 	}
 	if count := report.UnknownAttributesCount; count > 0 {
 		text += fmt.Sprintf("; %d returned as private with their last tags, "+

@@ -34,7 +34,7 @@ func TestRemovedVersionsAreNotOverlooked(t *testing.T) {
 
 	gone := "--versions-gone=" + markTime().Format(time.RFC3339Nano)
 	require.Contains(t, c.ListErasureHolders(deletedAt, gone), "bucket:photos")
-	require.Contains(t, c.Run("undo", "photos", "--to", deletedAt.Format(time.RFC3339Nano)), "unknown\tphotos/photo\n")
+	require.EqualValues(t, 1, runUndo(t, c, deletedAt, "photos", "--dry-run")[undo.ActionHide])
 	photos.RequireObject("photo", current)
 
 	for _, version := range harness.ListVersions(t, photos) {
@@ -62,7 +62,7 @@ func TestUndoNamesAKeyWhoseCurrentVersionWasRemoved(t *testing.T) {
 	target := markTime()
 	removeVersions(t, photos, harness.ListVersions(t, photos)[0].VersionId)
 	expected := photos.PutRandomObject("photo", 10)
-	require.EqualValues(t, 1, runUndo(t, c, target, "photos")[undo.ActionUnknown])
+	require.EqualValues(t, 1, runUndo(t, c, target, "photos")[undo.ActionLost])
 	photos.RequireObject("photo", expected)
 }
 
@@ -93,7 +93,7 @@ func TestUndoNamesAKeyWhoseWholeHistoryWasRemoved(t *testing.T) {
 		}
 		photos.PutRandomObject("other", 10)
 		counts := runUndo(t, c, target, name)
-		require.EqualValues(t, 1, counts[undo.ActionUnknown], name)
+		require.EqualValues(t, 1, counts[undo.ActionLost], name)
 		require.EqualValues(t, 1, counts[undo.ActionHide], name)
 		photos.RequireObject("photo", expected)
 		require.EqualValues(t, 1, runUndo(t, c, beforeUpload, name)[undo.ActionHide], name)
@@ -174,30 +174,20 @@ func TestRerunOfAnUndoIsReversedWhole(t *testing.T) {
 	require.Equal(t, expected, readContents(t, photos, keys))
 }
 
-func TestUndoNamesAKeyWhoseRemovedVersionHasNoSuccessor(t *testing.T) {
+func TestUndoFailsAndNamesEachKeyWhoseVersionsWereAllRemoved(t *testing.T) {
 	c := startSmallCluster(t)
-	for name, operations := range map[string][]string{
-		"object-above-object": {"PUT", "PUT"},
-		"marker-above-object": {"PUT", "DELETE"},
-		"object-above-marker": {"PUT", "DELETE", "PUT"},
-	} {
-		photos := c.CreateVersionedBucket(name)
-		var newestID *string
-		for _, operation := range operations {
-			if operation == "PUT" {
-				photos.PutRandomObject("photo", 10)
-				newestID = harness.ListVersions(t, photos)[0].VersionId
-				continue
-			}
-			marker, err := photos.Client.DeleteObject(t.Context(),
-				&s3.DeleteObjectInput{Bucket: &photos.Name, Key: new("photo")})
-			require.NoError(t, err)
-			newestID = marker.VersionId
-		}
-		photos.PutRandomObject("unchanged", 10)
-		target := markTime()
-		removeVersions(t, photos, newestID)
-		require.EqualValues(t, 1, runUndo(t, c, target, name)[undo.ActionUnknown], name)
-		require.Zero(t, runUndo(t, c, markTime(), name)[undo.ActionUnknown], name)
+	photos := c.CreateVersionedBucket("photos")
+	photos.PutRandomObject("photo", 10)
+	removed := harness.ListVersions(t, photos)[0].VersionId
+	expected := photos.PutRandomObject("recoverable", 10)
+	target := markTime()
+	removeVersions(t, photos, removed)
+	require.NoError(t, photos.DeleteObject(t.Context(), "recoverable"))
+	for _, flag := range []string{"--dry-run", "--deletes-only"} {
+		output, hasSucceeded := runUndoCommand(t, c, target, "photos", flag)
+		require.Contains(t, output, "lost\tphotos/photo\n")
+		require.False(t, hasSucceeded)
 	}
+	photos.RequireObject("recoverable", expected)
+	c.Run("undo", "photos/recoverable", "--to", target.Format(time.RFC3339Nano))
 }

@@ -107,7 +107,9 @@ func TestUndoRestoresContentWhoseTagsAreUnknown(t *testing.T) {
 			} else {
 				photos.PutRandomObject(key, 20)
 			}
-			output.WriteString(c.Run("undo", "photos/"+key, "--to", target.Format(time.RFC3339Nano)))
+			printed, hasSucceeded := runUndoCommand(t, c, target, "photos/"+key)
+			require.NotEqual(t, strings.Contains(printed, "unknown-attributes"), hasSucceeded)
+			output.WriteString(printed)
 			photos.RequireObject(key, content)
 		}
 		require.Contains(t, output.String(), "unknown-attributes\tphotos/"+key)

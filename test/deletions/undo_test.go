@@ -5,7 +5,9 @@ package deletions
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -31,10 +33,24 @@ func markTime() time.Time {
 	return time.Now()
 }
 
+// runUndoCommand returns the standard output, and whether the command has succeeded.
+func runUndoCommand(t testing.TB, c *harness.Cluster, to time.Time, arguments ...string) (string, bool) {
+	arguments = append([]string{"undo", "--to", to.Format(time.RFC3339Nano)}, arguments...)
+	output, err := c.NewCommand(c.Dev.Executable, arguments...).Output()
+	if exitErr, hasFailed := errors.AsType[*exec.ExitError](err); hasFailed {
+		require.Contains(t, string(exitErr.Stderr), "some keys cannot get their state")
+	} else {
+		require.NoError(t, err)
+	}
+	return string(output), err == nil
+}
+
+// runUndo requires that the command fails exactly if it leaves a key lost or unknown.
 func runUndo(t testing.TB, c *harness.Cluster, to time.Time, arguments ...string) map[undo.Action]int64 {
 	var report undo.Report
-	output := c.Run(append([]string{"undo", "--json", "--to", to.Format(time.RFC3339Nano)}, arguments...)...)
+	output, hasSucceeded := runUndoCommand(t, c, to, append(arguments, "--json")...)
 	require.NoError(t, json.Unmarshal([]byte(output), &report))
+	require.Equal(t, report.IsComplete(), hasSucceeded)
 	return report.ActionCounts
 }
 

@@ -72,7 +72,7 @@ func (o *Object) RecordAttributeChange(changedAt int64, newTags []Pair, keepsFor
 				return later.SetAt >= former.SetAt && later.ReplacedAt <= former.ReplacedAt
 			}
 			if former.SetAt > former.ReplacedAt && !slices.ContainsFunc(history.Former[index+1:], coversInversion) {
-				durations[index] = former.SetAt - former.ReplacedAt // HasInvertedTimesAt needs this state.
+				durations[index] = former.SetAt - former.ReplacedAt // The undo of release 0.4.0 needs this state.
 			}
 		}
 		shortest := slices.Index(durations, slices.Min(durations))
@@ -145,14 +145,6 @@ func (o *Object) FindAttributesAt(targetTime int64) (attributes Attributes, repl
 		}
 	}
 	return attributes, 0, false
-}
-
-// HasInvertedTimesAt reports whether a change from after targetTime precedes one that is dated at or before it. Either
-// clock may have been wrong, unless the first time is still after now. h may be nil.
-func (h *AttributeHistory) HasInvertedTimesAt(targetTime, now int64) bool {
-	return h != nil && slices.ContainsFunc(h.Former, func(former FormerAttributes) bool {
-		return former.ReplacedAt <= targetTime && targetTime < former.SetAt && former.SetAt <= now
-	})
 }
 
 // GetTagsReplacedAt returns when the oldest removed tags in h or in the blobs were replaced, or zero. h may be nil.

@@ -1,47 +1,63 @@
 package undo
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
 	"photostore/internal/ops/indexread"
 )
 
-func TestPlanChange(t *testing.T) {
+func TestPlanKey(t *testing.T) {
 	type outcome struct {
-		action      Action
-		sourceIndex int64
+		action Action
+		source model.VersionID
 	}
-	// The operations are oldest first: P is a PUT, D a DELETE, and | the target time.
+	// The operations are oldest first, and numbered from 1: P is a PUT, D a DELETE, and | the target time. A version in
+	// lower case was destroyed after that time. The second outcome is that with undoesOnlyDeletes.
 	for operations, expected := range map[string][2]outcome{
 		"P|":    {},
 		"PD|":   {},
 		"PD|D":  {},
-		"P|DD":  {{ActionUndelete, 0}, {ActionUndelete, 0}},
-		"PP|P":  {{ActionRevert, 1}, {}},
-		"P|PD":  {{ActionUndelete, 0}, {ActionUndelete, 2}},
-		"P|DP":  {{ActionRevert, 0}, {}},
+		"P|DD":  {{ActionUndelete, 1}, {ActionUndelete, 1}},
+		"PP|P":  {{ActionRevert, 2}, {}},
+		"P|PD":  {{ActionUndelete, 1}, {ActionUndelete, 3}},
+		"P|DP":  {{ActionRevert, 1}, {}},
 		"|P":    {{action: ActionHide}, {}},
 		"PD|P":  {{action: ActionHide}, {}},
-		"PD|PD": {{}, {ActionUndelete, 3}},
+		"PD|PD": {{}, {ActionUndelete, 4}},
+		"p|":    {{ActionLost, 1}, {ActionLost, 1}},
+		"p|P":   {{ActionLost, 1}, {}},
+		"pP|":   {},
+		"pd|":   {},
+		"P|p":   {{}, {ActionLost, 3}},
+		"P|dD":  {{ActionUndelete, 1}, {ActionUndelete, 1}},
+		"Pd|":   {{action: ActionHide}, {}},
+		"Pd|D":  {{}, {ActionUndelete, 1}},
 	} {
-		var history indexread.KeyHistory
-		var targetTime int64
+		var listed indexread.KeyHistory
+		var destroyed []change.Version
 		for index, operation := range operations {
-			if operation == '|' {
-				targetTime = int64(index)
-				continue
+			id, writtenAt, isMarker := model.VersionID(index+1), int64(index), strings.ContainsRune("Dd", operation)
+			switch operation {
+			case 'P', 'D':
+				version := indexquery.ListedObject{Version: id, ModifiedAt: writtenAt, IsDeleteMarker: isMarker}
+				listed = slices.Insert(listed, 0, version)
+			case 'p', 'd':
+				destroyed = append(destroyed, change.Version{ID: id, WrittenAt: writtenAt, IsDeleteMarker: isMarker})
 			}
-			version := indexquery.ListedObject{ModifiedAt: int64(index), IsDeleteMarker: operation == 'D'}
-			history = append(indexread.KeyHistory{version}, history...)
 		}
+		prefix := model.LogPrefix{Time: int64(strings.Index(operations, "|"))}
 		for mode, undoesOnlyDeletes := range []bool{false, true} {
-			planned := planChange(history, targetTime, undoesOnlyDeletes)
-			actual := outcome{action: planned.action}
-			if planned.action != "" && planned.source != nil {
-				actual.sourceIndex = planned.source.ModifiedAt
+			plan := planner{prefix, undoesOnlyDeletes}.planKey("photo", listed, destroyed, true)
+			actual := outcome{action: plan.action}
+			if plan.action != "" {
+				actual.source = plan.source
 			}
 			require.Equal(t, expected[mode], actual, "%s with undoesOnlyDeletes=%v", operations, undoesOnlyDeletes)
 		}

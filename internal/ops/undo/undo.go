@@ -3,11 +3,16 @@
 // It only adds versions: a delete marker, or a version that shares the blobs of an earlier one. So it
 // moves no bytes and destroys nothing, and another undo can reverse it. Each change is conditional on
 // the key's newest version, so it never overrides a write that a client made after the undo began.
+//
+// The time selects a prefix of the log. The remaining versions of a key and the records of the destroyed ones show its
+// state at the end of that prefix (plan.go). Whatever the undo cannot bring back makes its Report incomplete.
 package undo
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -38,9 +43,10 @@ type Options struct {
 	// UndoesOnlyDeletes keeps the uploads and overwrites after Time.
 	UndoesOnlyDeletes bool
 	IsDryRun          bool
-	// AssumesNoLostChanges states that no overwritten key lost a delete or a change of attributes in a restore,
-	// and that no key did if the index does not show whether Time lies in a lost period.
+	// AssumesNoLostChanges permits a Time whose changes a restore has lost.
 	AssumesNoLostChanges bool
+	// IgnoresClock permits a Time at which the cluster time was wrong.
+	IgnoresClock bool
 	// OnKey receives each action once it is done, and OnProgress the counts after each page of keys.
 	OnKey      func(key string, action Action)
 	OnProgress func(*Report)
@@ -52,7 +58,7 @@ type Options struct {
 
 // Report is the outcome of a run.
 type Report struct {
-	// KeyCount counts the keys under the prefix that have any version or delete marker.
+	// KeyCount counts the keys under the prefix that have any version or delete marker, or that are lost.
 	KeyCount     int64            `json:"keys"`
 	ActionCounts map[Action]int64 `json:"actions"`
 	PrivateCount int64            `json:"made_private"`
@@ -62,19 +68,27 @@ type Report struct {
 	// ReversalTime precedes every version that this or an earlier undo to the same time has added. It is zero if
 	// there is none.
 	ReversalTime time.Time `json:"reverse_with,omitzero"`
-	// RestoredAt is zero unless a restore at that time has lost the changes around Options.Time. Any later delete or
-	// change of attributes may then be the repetition of one that preceded Options.Time.
-	RestoredAt time.Time `json:"restored_at,omitzero"`
+	// HasUnnamedLosses means that objects of the bucket were destroyed after Options.Time, and that the index no longer
+	// has all of their keys.
+	HasUnnamedLosses bool `json:"unnamed_losses"`
+}
+
+// IsComplete reports whether every key has its former state, except those that clients changed meanwhile.
+func (r *Report) IsComplete() bool {
+	return r.ActionCounts[ActionLost]+r.ActionCounts[ActionUnknown]+r.UnknownAttributesCount == 0 && !r.HasUnnamedLosses
 }
 
 type undoer struct {
 	Options
-	index  Index
-	bucket *model.Bucket
+	planner
+	index        Index
+	bucket       *model.Bucket
+	destructions *destructionReader
 	// lastVersion is the newest version that can have existed when the run began.
 	lastVersion model.VersionID
-	// startIndex precedes every change that a client made after the run began.
+	// startIndex precedes every change that a client made after the run began, and startTime is its cluster time.
 	startIndex model.LogIndex
+	startTime  int64
 	report     Report
 }
 
@@ -93,107 +107,126 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 		return nil, fmt.Errorf("bucket %q was created at %s, after the given time",
 			bucket.Name, time.UnixMilli(bucket.CreatedAt).UTC().Format(time.RFC3339Nano))
 	}
-	result, state, err := indexread.RunQuery(ctx, index, indexquery.Query{LastID: true})
-	if err != nil {
+	u := &undoer{Options: options, index: index, bucket: bucket}
+	if err := u.selectPrefix(ctx); err != nil {
 		return nil, err
 	}
-	u := &undoer{Options: options, index: index, bucket: bucket, lastVersion: model.VersionID(result.LastID)}
-	u.startIndex = state.Index
-	if u.report.RestoredAt, err = u.readRestoreTime(ctx); err != nil {
-		return nil, err
-	}
+	u.destructions = newDestructionReader(index, bucket, options.Prefix, u.prefix)
 	u.report.ActionCounts = map[Action]int64{ActionUndelete: 0, ActionRevert: 0, ActionHide: 0, ActionSkip: 0}
-	return &u.report, indexread.WalkKeys(ctx, index, bucket.ID, options.Prefix,
+	err = indexread.WalkKeys(ctx, index, bucket.ID, options.Prefix,
 		func(keys []indexread.KeyHistory) error { return u.undoKeys(ctx, keys) })
+	if err == nil {
+		u.reportVanishedKeys()
+		u.report.HasUnnamedLosses, err = u.destructions.hasUnnamedLoss(ctx, bucket)
+	}
+	return &u.report, err
+}
+
+// selectPrefix fails if the index does not have the history of u.Time.
+func (u *undoer) selectPrefix(ctx context.Context) error {
+	results, state, err := u.index.QueryAll(ctx, []indexquery.Query{{LastID: true}, {Clock: true}})
+	if err != nil {
+		return err
+	}
+	if state.Format < model.Format5 {
+		return errors.New("an undo needs format 5; finish the upgrade, or use the program of release 0.4.0")
+	}
+	clock := results[1].Clock
+	u.lastVersion, u.startIndex, u.startTime = model.VersionID(results[0].LastID), state.Index, clock.Time
+	u.planner = planner{prefix: clock.SelectPrefix(u.Time.UnixMilli()), undoesOnlyDeletes: u.UndoesOnlyDeletes}
+	if err := checkClockResets(clock, u.prefix.Time); err != nil && !u.IgnoresClock {
+		return err
+	}
+	if u.AssumesNoLostChanges {
+		return nil
+	}
+	return u.checkLostPeriods(ctx)
 }
 
 func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) error {
-	invertedKeys, now := map[string]bool{}, time.Now().UnixMilli()
-	for _, history := range keys {
-		invertedKeys[history[0].Key] = hasInvertedTimesAt(history, u.Time.UnixMilli(), now, u.UndoesOnlyDeletes)
-	}
-	indexread.ApplyWriteTimes(keys)
-	undatedKeys, laterUploadKeys, inProgressKeys, err := u.applyUploadTimes(ctx, keys)
-	if err != nil {
+	if err := u.destructions.readNewRecords(ctx); err != nil {
 		return err
 	}
-	var changes, uncertain []*change
+	var plans, withSource []*keyPlan
 	for _, history := range keys {
-		planned := planChange(history, u.Time.UnixMilli(), u.UndoesOnlyDeletes)
-		// An operator cannot repeat a lost delete or change of attributes that a later upload has followed.
-		mayLackChange := planned.source != nil && laterUploadKeys[planned.newest.Key] &&
-			!u.report.RestoredAt.IsZero() && !u.AssumesNoLostChanges
-		if mayLackChange || undatedKeys[planned.newest.Key] || invertedKeys[planned.newest.Key] ||
-			u.hasRepeatedDelete(history, planned.source) {
-			planned.action = ActionUnknown
+		key := history[0].Key
+		plan := u.planKey(key, history, u.destructions.takeVersions(key), u.destructions.isComplete)
+		if plan.isCommitted() && plan.newest.Version > u.lastVersion {
+			plan.action = ActionSkip
 		}
-		if inProgressKeys[planned.newest.Key] && (planned.action == "" || !u.AssumesNoLostChanges) {
-			planned.action = ActionUnknown
+		plans = append(plans, plan)
+		needsManifest := plan.action == "" && !(u.UndoesOnlyDeletes && u.destructions.isComplete)
+		if plan.source != 0 && (plan.isCommitted() || needsManifest) {
+			withSource = append(withSource, plan)
 		}
-		if planned.action != "" && planned.newest.Version > u.lastVersion {
-			planned.action = ActionSkip
-		}
-		changes = append(changes, &planned)
-		if planned.source != nil && (planned.isCommitted() || (planned.action == "" && !u.UndoesOnlyDeletes)) {
-			uncertain = append(uncertain, &planned)
-		}
-		if planned.newest.Origin.UndoTarget == u.Time.UnixMilli() {
-			u.recordAddedVersion(planned.newest.ModifiedAt)
+		if plan.newest.Origin.UndoTarget == u.prefix.Time {
+			u.recordAddedVersion(plan.newest.ModifiedAt)
 		}
 	}
-	err = u.visitChanges(ctx, uncertain, func(planned *change, isApplied bool) {
-		switch {
-		case planned.isSourceUncertain:
-			planned.action = ActionUnknown
-		case isApplied:
-			planned.action = ""
-		case planned.action == "" && planned.attributes != nil:
-			planned.action = ActionRevert
+	err := u.visitPlans(ctx, withSource, func(plan *keyPlan, isApplied bool) {
+		if isApplied {
+			plan.action = ""
+		} else if plan.action == "" && plan.attributes != nil {
+			plan.action = ActionRevert
 		}
 	})
-	if err == nil {
-		err = u.checkHiddenKeys(ctx, changes)
+	if err == nil && !u.destructions.isComplete {
+		err = u.checkHiddenKeys(ctx, plans)
 	}
 	if err == nil && !u.IsDryRun {
-		err = u.commitChanges(ctx, slices.DeleteFunc(slices.Clone(changes), func(planned *change) bool {
-			return !planned.isCommitted()
+		err = u.commitPlans(ctx, slices.DeleteFunc(slices.Clone(plans), func(plan *keyPlan) bool {
+			return !plan.isCommitted()
 		}))
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		u.reportPlans(plans)
 	}
-	for _, done := range changes {
+	return err
+}
+
+// reportVanishedKeys follows the last page, and names the lost keys that have no version left.
+func (u *undoer) reportVanishedKeys() {
+	var plans []*keyPlan
+	destroyed := u.destructions.versionsByKey
+	for _, key := range slices.Sorted(maps.Keys(destroyed)) {
+		if plan := u.planKey(key, nil, destroyed[key], u.destructions.isComplete); plan.action != "" {
+			plans = append(plans, plan)
+		}
+	}
+	u.reportPlans(plans)
+}
+
+func (u *undoer) reportPlans(plans []*keyPlan) {
+	for _, done := range plans {
 		if done.action != "" {
 			u.report.ActionCounts[done.action]++
-			u.OnKey(done.newest.Key, done.action)
+			u.OnKey(done.key, done.action)
 		}
 		if done.isCommitted() && done.losesPublicACL {
 			u.report.PrivateCount++
-			u.OnPrivateKey(done.newest.Key)
+			u.OnPrivateKey(done.key)
 		}
 		if done.isCommitted() && done.hasUnknownAttributes {
 			u.report.UnknownAttributesCount++
-			u.OnUnknownAttributes(done.newest.Key)
+			u.OnUnknownAttributes(done.key)
 		}
 	}
-	u.report.KeyCount += int64(len(keys))
+	u.report.KeyCount += int64(len(plans))
 	u.OnProgress(&u.report)
-	return nil
 }
 
 // checkHiddenKeys sets ActionUnknown for each key that would be or stay hidden, and may have had an object at u.Time
 // of which no remaining version has a record.
-func (u *undoer) checkHiddenKeys(ctx context.Context, changes []*change) error {
+func (u *undoer) checkHiddenKeys(ctx context.Context, plans []*keyPlan) error {
 	var (
-		hidden []*change
+		hidden []*keyPlan
 		query  indexquery.Query
 	)
-	for _, planned := range changes {
-		staysHidden := planned.action == "" && planned.source == nil && !u.UndoesOnlyDeletes
-		if planned.action == ActionHide || staysHidden {
-			hidden = append(hidden, planned)
-			target := indexcmd.ObjectKey{Bucket: u.bucket.ID, Key: planned.newest.Key}
-			query.RemovedDeletes = append(query.RemovedDeletes, target)
+	for _, plan := range plans {
+		staysHidden := plan.action == "" && plan.source == 0 && !u.UndoesOnlyDeletes
+		if plan.action == ActionHide || staysHidden {
+			hidden = append(hidden, plan)
+			query.RemovedDeletes = append(query.RemovedDeletes, indexcmd.ObjectKey{Bucket: u.bucket.ID, Key: plan.key})
 		}
 	}
 	if len(hidden) == 0 {
@@ -201,7 +234,7 @@ func (u *undoer) checkHiddenKeys(ctx context.Context, changes []*change) error {
 	}
 	result, _, err := indexread.RunQuery(ctx, u.index, query)
 	for index, deletedAt := range result.RemovedDeleteTimes {
-		if max(deletedAt, u.bucket.VersionedAt) > u.Time.UnixMilli() {
+		if max(deletedAt, u.bucket.VersionedAt) > u.prefix.Time {
 			hidden[index].action = ActionUnknown
 		}
 	}
@@ -216,51 +249,47 @@ func (u *undoer) recordAddedVersion(modifiedAt int64) {
 	}
 }
 
-// commitChanges sets the action of each change that a client has overtaken to ActionSkip.
-func (u *undoer) commitChanges(ctx context.Context, changes []*change) error {
-	if len(changes) == 0 {
+// commitPlans sets the action of each plan that a client has overtaken to ActionSkip.
+func (u *undoer) commitPlans(ctx context.Context, plans []*keyPlan) error {
+	if len(plans) == 0 {
 		return nil
 	}
-	commands := make([]indexcmd.Command, len(changes))
-	for index, planned := range changes {
-		link := &indexcmd.LinkVersion{
-			Target:       indexcmd.ObjectKey{Bucket: u.bucket.ID, Key: planned.newest.Key},
-			SourceBucket: u.bucket.ID, IfNewest: planned.newest.Version, UndoTarget: u.Time.UnixMilli(),
-			IfUnchangedAfter: u.startIndex,
+	commands := make([]indexcmd.Command, len(plans))
+	for index, plan := range plans {
+		commands[index].LinkVersion = &indexcmd.LinkVersion{
+			Target:       indexcmd.ObjectKey{Bucket: u.bucket.ID, Key: plan.key},
+			SourceBucket: u.bucket.ID, SourceVersion: plan.source, Attributes: plan.attributes,
+			IfNewest: plan.newest.Version, IfUnchangedAfter: u.startIndex, UndoTarget: u.prefix.Time,
 		}
-		if planned.source != nil {
-			link.SourceVersion, link.Attributes = planned.source.Version, planned.attributes
-		}
-		commands[index].LinkVersion = link
 	}
 	// The commands are conditional, so repeating one that was applied only gets it refused.
-	refused, err := u.commitCommands(ctx, commands, changes)
+	refused, err := u.commitCommands(ctx, commands, plans)
 	for attempt := 1; isTransient(err) && attempt < maxCommitAttempts && wait.Sleep(ctx, retryDelay) == nil; attempt++ {
-		refused, err = u.commitCommands(ctx, commands, changes)
+		refused, err = u.commitCommands(ctx, commands, plans)
 	}
 	if err != nil {
 		return err
 	}
-	return u.visitChanges(ctx, refused, func(planned *change, isApplied bool) {
+	return u.visitPlans(ctx, refused, func(plan *keyPlan, isApplied bool) {
 		if !isApplied {
-			planned.action = ActionSkip
+			plan.action = ActionSkip
 		}
 	})
 }
 
-// commitCommands returns the changes whose key no longer has the versions of the plan.
+// commitCommands returns the plans whose key no longer has the expected versions.
 func (u *undoer) commitCommands(
-	ctx context.Context, commands []indexcmd.Command, changes []*change,
-) (refused []*change, err error) {
+	ctx context.Context, commands []indexcmd.Command, plans []*keyPlan,
+) (refused []*keyPlan, err error) {
 	results, err := u.index.CommitAll(ctx, commands)
 	for index, result := range results {
 		switch {
 		case result.Error == nil:
-			u.recordAddedVersion(result.ModifiedAt - result.TimeOffset)
+			u.recordAddedVersion(result.ModifiedAt)
 		case result.Error.Code == model.CodePreconditionFailed, result.Error.Code == model.CodeNoSuchVersion:
-			refused = append(refused, changes[index])
+			refused = append(refused, plans[index])
 		default:
-			return nil, fmt.Errorf("key %q: %w", changes[index].newest.Key, result.Error)
+			return nil, fmt.Errorf("key %q: %w", plans[index].key, result.Error)
 		}
 	}
 	return refused, err
@@ -271,65 +300,59 @@ func isTransient(err error) bool {
 	return code == model.CodeUnavailable || code == model.CodeOverloaded || code == model.CodeOutcomeUnknown
 }
 
-// visitChanges reports for each change whether its key now has the state that the change would give it.
-func (u *undoer) visitChanges(ctx context.Context, changes []*change, visit func(_ *change, isApplied bool)) error {
+// visitPlans reports for each plan whether its key now has the state that the plan would give it. It completes the
+// plan from the manifest of its source, and does not visit one that this shows to be lost or unknown.
+func (u *undoer) visitPlans(ctx context.Context, plans []*keyPlan, visit func(_ *keyPlan, isApplied bool)) error {
 	var lookups []indexquery.ResolveQuery
-	for _, planned := range changes {
-		newest := indexquery.ResolveQuery{Bucket: u.bucket.Name, Key: planned.newest.Key}
-		source := newest
-		if planned.source != nil {
-			source.Version = planned.source.Version
-		}
-		lookups = append(lookups, newest, source)
+	for _, plan := range plans {
+		lookups = append(lookups, indexquery.ResolveQuery{Bucket: u.bucket.Name, Key: plan.key},
+			indexquery.ResolveQuery{Bucket: u.bucket.Name, Key: plan.key, Version: plan.source})
 	}
 	versions, err := indexread.ResolveVersions(ctx, u.index, lookups)
 	if err != nil {
 		return err
 	}
-	for index, planned := range changes {
+	for index, plan := range plans {
 		newest, source := versions[2*index], versions[2*index+1]
 		exists := newest != nil && !newest.IsDeleteMarker
-		if newest != nil && newest.Origin.UndoTarget == u.Time.UnixMilli() {
-			u.recordAddedVersion(newest.GetWriteTime()) // The answer to its commit may have been lost.
+		if newest != nil && newest.Origin.UndoTarget == u.prefix.Time {
+			u.recordAddedVersion(newest.ModifiedAt) // The answer to its commit may have been lost.
 		}
-		if planned.source == nil {
-			visit(planned, !exists)
+		switch {
+		case plan.source == 0:
+			visit(plan, !exists)
+			continue
+		case source == nil:
+			plan.action = ActionLost
 			continue
 		}
-		if source == nil {
-			visit(planned, false)
-			continue
-		}
-		expected := u.selectAttributes(planned, source)
-		planned.losesPublicACL = u.bucket.CheckNewACL(expected.IsPublic) != nil
+		expected := u.selectAttributes(plan, source)
 		linked := expected
-		linked.IsPublic = linked.IsPublic && !planned.losesPublicACL
+		linked.IsPublic = linked.IsPublic && !plan.losesPublicACL
 		hasContent := exists && sharesContent(newest, source)
-		if hasContent && planned.hasUnknownAttributes {
-			planned.isSourceUncertain = true
+		// The removed version that hid a promoted source may be the one of that time.
+		mayHaveBeenHidden := !u.destructions.isComplete && source.PromotedAt > u.prefix.Time
+		if mayHaveBeenHidden || (hasContent && plan.hasUnknownAttributes) {
+			plan.action = ActionUnknown
+			continue
 		}
-		visit(planned, hasContent &&
+		visit(plan, hasContent &&
 			(reflect.DeepEqual(newest.Attributes, expected) || reflect.DeepEqual(newest.Attributes, linked)))
 	}
 	return nil
 }
 
-// selectAttributes completes planned from the manifest of its source, and returns the attributes to restore.
-func (u *undoer) selectAttributes(planned *change, source *model.Object) model.Attributes {
-	if u.UndoesOnlyDeletes {
-		return source.Attributes
-	}
-	// The removed version that hid a promoted source may be the one of that time.
-	planned.isSourceUncertain = source.PromotedAt > u.Time.UnixMilli()
-	attributes, replacedAt, isKnown := source.FindAttributesAt(u.Time.UnixMilli())
-	isKnown = isKnown && !source.History.HasInvertedTimesAt(u.Time.UnixMilli(), time.Now().UnixMilli())
-	if !isKnown || (replacedAt != 0 && !u.report.RestoredAt.IsZero()) {
-		planned.hasUnknownAttributes, attributes = true, source.Attributes
+// selectAttributes completes plan from the manifest of its source, and returns the attributes to restore.
+func (u *undoer) selectAttributes(plan *keyPlan, source *model.Object) model.Attributes {
+	attributes, hasChanged, isKnown := u.findAttributes(source, u.startTime)
+	if !isKnown {
+		plan.hasUnknownAttributes, attributes = true, source.Attributes
 		attributes.IsPublic = false
 	}
-	if replacedAt != 0 || planned.hasUnknownAttributes {
-		planned.attributes = &attributes
+	if hasChanged || !isKnown {
+		plan.attributes = &attributes
 	}
+	plan.losesPublicACL = u.bucket.CheckNewACL(attributes.IsPublic) != nil
 	return attributes
 }
 
