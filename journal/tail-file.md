@@ -1,0 +1,57 @@
+# The tail file of the recovery log
+
+## Problem
+
+Every write of the cluster waits for an append on a few data nodes, so an append must cost one write and one flush. A cold start trusts
+what these nodes say about their promised epoch and their newest frame. A node that has forgotten either must be recognized, or a
+rollback of the metadata passes unnoticed. A node that has only lost power must not be mistaken for such a node, because all log nodes
+write the same frame at the same moment: one power loss would silence a whole write quorum.
+
+## Telling a torn write from damage
+
+Both leave a last record with a wrong checksum. The first was never acknowledged, and the second was.
+
+| Option | Why not |
+|---|---|
+| Treat every bad last record as torn | One flipped bit makes a node answer with an older frame under its old ID |
+| Two copies of the header in each record, and adopt either | After a torn write, all nodes report a frame whose entries nobody has. A restore would see a gap that is none |
+| A checksum in each sector, so that a torn write leaves only valid sectors | The blob store already assumes that a sector can tear. That would silence the node |
+| Each frame twice, or with a parity page | It doubles the bytes, or fails on two damaged pages |
+| A commit record with a second flush | It doubles the latency |
+| **A marker in a second file, written after the flush and never synced** | Chosen |
+
+The marker is true whenever it survives, and a write to the page cache costs microseconds. It is in another file, because `fdatasync`
+would write it in the same one, at the price of a seek. It also shows a truncated, zeroed or rolled-back ring. What remains is damage to the
+last record together with a power loss before the marker's writeback, which is about 30 s. That node counts like one with a rolled-back disk.
+
+## No superblock
+
+The first design had two slots for the ID, the promise and the size. Each needed two flushes to survive damage to the newer slot,
+and a header with two sets of long host names did not fit a fixed slot. With the whole state in each record, a seal, a release and an
+overwrite are all the same operation. The price is that a start scans the file, which is at most 256 MiB, on a log node only.
+
+## Space
+
+`fallocate` is no preallocation for this purpose: the first write to an unwritten extent commits to the file system's journal. So pages are
+written with zeros. Doing that for 16 MiB on each of 930 local nodes would write 15 GB, so the file starts at 128 KiB and grows ahead of its
+use, 1 MiB at a time. A ring with a head and a tail cannot grow while it is wrapped. A next-fit allocator over pages can, and behaves as a ring
+because records die in order. A former log node replaces its file by a small one, which keeps the promise.
+
+Records are aligned to 4 KiB, although most frames are smaller, because a torn write would otherwise damage its predecessor. A segment
+is therefore due by the share of the ring in use, and not by the bytes of its entries.
+
+Dropped frames hold encrypted names of deleted objects. Zeroing each at once would double the writes. A pass once a minute finds
+little left under load, because new frames have overwritten most.
+
+## The log directory
+
+A first draft gave a node a new tail whenever `--log-dir` changed. An operator who stops a cluster, adds the flag everywhere and starts
+it would have lost every log node at once. The start now moves the file with its ID, and the copy is never used while the original exists.
+
+A directory of another disk stops the start. Running without it would hide the mistake, and a subdirectory for each disk would leak one
+with every replaced disk.
+
+## The data key
+
+A blob's key is fetched from the index when a disk lacks it. For a frame that would deadlock, since the index answers only when the frame
+is stored. The key therefore travels with each append.
