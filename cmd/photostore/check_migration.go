@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"strings"
 
+	"photostore/internal/base/textfile"
 	"photostore/internal/ops/migration"
 )
 
@@ -71,12 +72,12 @@ func (c *checkMigrationCommand) runCheck(ctx context.Context) (report migration.
 		},
 	}
 	if c.UnlistedKeys != "" {
-		lines, err := os.ReadFile(c.UnlistedKeys)
+		lines, err := textfile.ReadFile(c.UnlistedKeys)
 		if err != nil {
 			return report, err
 		}
 		options.UnlistedKeys = map[string]bool{}
-		for key := range strings.SplitSeq(string(lines), "\n") {
+		for key := range strings.SplitSeq(lines, "\n") {
 			options.UnlistedKeys[key] = true
 		}
 		delete(options.UnlistedKeys, "")

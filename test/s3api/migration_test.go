@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 
 	"photostore/internal/ops/migration"
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 // prepareMigration returns the commands of the steps "Copy" and "Switch" in docs/migration.md.
@@ -116,7 +114,7 @@ func (c client) TestWayBackKeepsTheACLOfAnObjectThatAPolicyPublishes(*testing.T)
 	require.Contains(w.t, source.send("GET", "photo?acl", "").expectStatus(200).body, "AllUsers")
 }
 
-func TestKnownBugMigrationMissesAKeyThatMinIODoesNotList(t *testing.T) {
+func TestMigrationFromMinIONeedsItsUnlistedKeys(t *testing.T) {
 	harness.SkipWithoutPrograms(t)
 	t.Parallel()
 	const keyID, secret = "testuser", "testsecret"
@@ -146,14 +144,16 @@ func TestKnownBugMigrationMissesAKeyThatMinIODoesNotList(t *testing.T) {
 		require.NoError(t, err)
 		return remote
 	}
-	report, err := migration.Check(t.Context(), migration.Options{
+	options := migration.Options{
 		Source: openRemote("old"), Target: openRemote("new"), Directory: t.TempDir(), Concurrency: 1,
 		OnDifference: func(string, string) {}, OnProgress: func(migration.Report) {},
-	})
-	require.NoError(t, err)
-	require.EqualValues(t, 1, report.EqualCount)
-	if report.DifferentCount == 0 {
-		err = errors.New("the check reports no difference, but the target lacks photo/thumbnail")
 	}
-	knownbug.ExpectFailure(t, err)
+	report, err := migration.Check(t.Context(), options)
+	require.NoError(t, err)
+	require.Equal(t, migration.Report{EqualCount: 1, MayOmitKeys: true}, report)
+
+	options.UnlistedKeys = map[string]bool{"photo/thumbnail": true}
+	report, err = migration.Check(t.Context(), options)
+	require.NoError(t, err)
+	require.Equal(t, migration.Report{EqualCount: 1, DifferentCount: 1}, report)
 }

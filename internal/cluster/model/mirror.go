@@ -32,3 +32,7 @@ type MirrorReport struct {
 
 // LineageHeader has the Lineage in the response to HeadBucket, so that a mirror detects a restored destination.
 const LineageHeader = "x-photostore-lineage"
+
+// CreationTimeHeader has Bucket.CreatedAt in the response to HeadBucket, so that a mirror or a check of a migration
+// notices that two endpoints lead to the same bucket.
+const CreationTimeHeader = "x-photostore-creation-time"

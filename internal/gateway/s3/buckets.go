@@ -192,6 +192,7 @@ func (h *Handler) deleteBucket(r *request) error {
 func (h *Handler) headBucket(r *request) error {
 	r.setHeader("x-amz-bucket-region", region)
 	r.setHeader(model.LineageHeader, strconv.FormatUint(uint64(r.configVersion.lineage), 10))
+	r.setHeader(model.CreationTimeHeader, strconv.FormatInt(r.bucket.CreatedAt, 10))
 	return r.writeStatus(http.StatusOK)
 }
 

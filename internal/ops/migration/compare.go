@@ -56,20 +56,23 @@ func hasStatus(err error, statuses ...int) bool {
 	return hasResponse && slices.Contains(statuses, failure.HTTPStatusCode())
 }
 
-// readContent returns errChanged if the object no longer has the ETag of listed.
+// readContent returns errChanged if the object no longer has the ETag and the size of listed.
 func (r *Remote) readContent(ctx context.Context, listed *entry) (content, error) {
 	object, err := r.client.GetObject(ctx,
 		&s3.GetObjectInput{Bucket: &r.bucket, Key: new(r.prefix + listed.key), IfMatch: &listed.etag})
 	if hasStatus(err, http.StatusNotFound, http.StatusPreconditionFailed) {
 		return content{}, errChanged
 	}
-	digest := sha256.New()
+	digest, size := sha256.New(), int64(0)
 	if err == nil {
 		defer object.Body.Close()
-		_, err = io.Copy(digest, object.Body)
+		size, err = io.Copy(digest, object.Body)
 	}
 	if err != nil {
 		return content{}, fmt.Errorf("read %q of %s: %w", listed.key, r.path, err)
+	}
+	if size != listed.size {
+		return content{}, errChanged
 	}
 	fields := map[string]string{
 		"Content-Type": aws.ToString(object.ContentType), "Cache-Control": aws.ToString(object.CacheControl),
@@ -81,7 +84,7 @@ func (r *Remote) readContent(ctx context.Context, listed *entry) (content, error
 		fields["x-amz-meta-"+strings.ToLower(name)] = headertext.DecodeMetadata(value)
 	}
 	readAt, _ := awsmiddleware.GetServerTime(object.ResultMetadata)
-	isSettled := readAt.Unix() > time.UnixMilli(listed.modifiedAt).Unix()
+	isSettled := listed.modifiedAt > 0 && readAt.Unix() > time.UnixMilli(listed.modifiedAt).Unix()
 	return content{digest.Sum(nil), fields, isSettled, listed.modifiedAt}, nil
 }
 

@@ -21,6 +21,8 @@ import (
 	"photostore/internal/base/pebblelog"
 )
 
+var databaseLogger = pebblelog.Logger{Target: slog.New(slog.DiscardHandler), Database: "migration"}
+
 // Options configure a check.
 type Options struct {
 	Source, Target *Remote
@@ -51,66 +53,54 @@ type checker struct {
 	readSourcePolicy func() ([]policyStatement, error)
 	mutex            sync.Mutex
 	report           Report
+	// hasDistinctEntries means that the two listings give some key different times or ETags.
+	hasDistinctEntries bool
 }
 
-// Check fails if it could not compare every key. It can be interrupted and repeated.
+// Check fails if it could not compare every key, or had nothing to compare. It can be interrupted and repeated.
 func Check(ctx context.Context, options Options) (_ Report, err error) {
 	c := &checker{Options: options}
-	logger := pebblelog.Logger{Target: slog.New(slog.DiscardHandler), Database: "migration"}
-	if c.equalObjects, err = pebble.Open(options.Directory, &pebble.Options{Logger: logger}); err != nil {
+	if c.equalObjects, err = pebble.Open(options.Directory, &pebble.Options{Logger: databaseLogger}); err != nil {
 		return Report{}, fmt.Errorf("open %s, which only one check may use: %w", options.Directory, err)
 	}
 	defer func() { err = errors.Join(err, c.equalObjects.Close()) }()
-	group, ctx := errgroup.WithContext(ctx)
+	if err := c.Source.requireUnambiguousPath(ctx); err != nil {
+		return Report{}, err
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(options.Concurrency + 1)
-	c.readSourcePolicy = sync.OnceValues(func() ([]policyStatement, error) { return c.Source.readPolicy(ctx) })
+	c.readSourcePolicy = sync.OnceValues(func() ([]policyStatement, error) { return c.Source.readPolicy(groupCtx) })
+	listings := [2]*listing{c.Source.openListing(c.Source.prefix), c.Target.openListing(c.Target.prefix)}
 	group.Go(func() error {
 		for key := range c.UnlistedKeys {
-			group.Go(func() error { return c.checkUnlistedKey(ctx, key) })
+			group.Go(func() error { return c.checkUnlistedKey(groupCtx, key) })
 		}
-		return c.walkKeys(ctx, func(source, target *entry) {
+		return joinListings(groupCtx, c.Directory, listings, func(pair [2]*entry) {
+			source, target := pair[0], pair[1]
+			c.hasDistinctEntries = c.hasDistinctEntries || source != nil && target != nil && *source != *target
 			if !c.UnlistedKeys[cmp.Or(source, target).key] {
-				group.Go(func() error { return c.checkKey(ctx, source, target) })
+				group.Go(func() error { return c.checkListedKey(groupCtx, source, target) })
 			}
 		})
 	})
-	err = group.Wait()
-	return c.report, err
+	if err := group.Wait(); err != nil {
+		return c.report, err
+	}
+	c.report.MayOmitKeys = c.UnlistedKeys == nil && (!listings[0].hasEveryKey(ctx) || !listings[1].hasEveryKey(ctx))
+	return c.report, c.requireComparison(ctx)
 }
 
-// walkKeys passes the entries of each key to visit. One of them is nil if its remote lacks the key.
-func (c *checker) walkKeys(ctx context.Context, visit func(source, target *entry)) error {
-	sources, targets := c.Source.openListing(), c.Target.openListing()
-	for ctx.Err() == nil {
-		source, err := sources.peekEntry(ctx)
-		if err != nil {
-			return err
-		}
-		target, err := targets.peekEntry(ctx)
-		if err != nil {
-			return err
-		}
-		if source == nil && target == nil {
-			isComplete := c.UnlistedKeys != nil || sources.hasEveryKey(ctx) && targets.hasEveryKey(ctx)
-			c.mutex.Lock()
-			c.report.MayOmitKeys = !isComplete
-			c.mutex.Unlock()
-			return nil
-		}
-		if source != nil && target != nil && source.key < target.key {
-			target = nil
-		} else if source != nil && target != nil && source.key > target.key {
-			source = nil
-		}
-		if source != nil {
-			sources.entries = sources.entries[1:]
-		}
-		if target != nil {
-			targets.entries = targets.entries[1:]
-		}
-		visit(source, target)
+// checkListedKey asks a store for a key that only the other one lists, because a listing can omit or repeat a key.
+func (c *checker) checkListedKey(ctx context.Context, source, target *entry) (err error) {
+	if source == nil && !c.Target.isDirectory(target) {
+		source, err = c.Source.readEntry(ctx, target.key)
+	} else if target == nil && !c.Source.isDirectory(source) {
+		target, err = c.Target.readEntry(ctx, source.key)
 	}
-	return ctx.Err()
+	if err != nil {
+		return err
+	}
+	return c.checkKey(ctx, source, target)
 }
 
 func (c *checker) checkKey(ctx context.Context, source, target *entry) (err error) {

@@ -19,7 +19,7 @@ func openMockRemote(t *testing.T, serverName, grants, policy string) *Remote {
 		writer.Header().Set("Server", serverName)
 		switch query := request.URL.Query(); {
 		case query.Has("list-type"):
-			fmt.Fprint(writer, "<Result><Contents><Key>photo</Key></Contents></Result>")
+			fmt.Fprintf(writer, "<Result><Contents><Key>photo</Key><ETag>%s</ETag></Contents></Result>", request.Host)
 		case query.Has("acl"):
 			fmt.Fprintf(writer, "<Result><AccessControlList>%s</AccessControlList></Result>", grants)
 		case query.Has("policy"):

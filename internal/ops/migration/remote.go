@@ -4,18 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/url"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // readTimeout bounds the wait for the next byte of a response. The SDK has no default for S3.
@@ -71,54 +67,7 @@ func OpenRemote(ctx context.Context, remotes RcloneConfig, path string) (*Remote
 	return &Remote{client: client, path: path, bucket: bucket, prefix: prefix}, nil
 }
 
-// entry is a listed object. Its key is relative to the prefix of its remote.
-type entry struct {
-	key, etag        string
-	size, modifiedAt int64
-}
-
 // isDirectory reports whether rclone takes listed for a directory, and not for an object.
 func (r *Remote) isDirectory(listed *entry) bool {
 	return listed.size == 0 && strings.HasSuffix(r.prefix+listed.key, "/")
-}
-
-// listing reads the objects of a remote in the order of their keys.
-type listing struct {
-	remote  *Remote
-	pages   *s3.ListObjectsV2Paginator
-	entries []entry
-	isAWS   bool
-}
-
-func (r *Remote) openListing() *listing {
-	input := &s3.ListObjectsV2Input{Bucket: &r.bucket, Prefix: &r.prefix, EncodingType: types.EncodingTypeUrl}
-	return &listing{remote: r, pages: s3.NewListObjectsV2Paginator(r.client, input)}
-}
-
-// peekEntry returns the first entry that has not been taken, or nil at the end.
-func (l *listing) peekEntry(ctx context.Context) (*entry, error) {
-	for len(l.entries) == 0 {
-		if !l.pages.HasMorePages() {
-			return nil, nil
-		}
-		page, err := l.pages.NextPage(ctx)
-		if err != nil {
-			return nil, fmt.Errorf("list %s: %w", l.remote.path, err)
-		}
-		server := awsmiddleware.GetRawResponse(page.ResultMetadata).(*smithyhttp.Response).Header.Get("Server")
-		l.isAWS = server == "AmazonS3"
-		for _, object := range page.Contents {
-			key := aws.ToString(object.Key)
-			if page.EncodingType == types.EncodingTypeUrl {
-				if key, err = url.QueryUnescape(key); err != nil {
-					return nil, fmt.Errorf("decode a key of %s: %w", l.remote.path, err)
-				}
-			}
-			l.entries = append(l.entries, entry{
-				key: strings.TrimPrefix(key, l.remote.prefix), etag: aws.ToString(object.ETag),
-				size: aws.ToInt64(object.Size), modifiedAt: aws.ToTime(object.LastModified).UnixMilli(),
-			})
-		}
-	}
-	return &l.entries[0], nil
 }

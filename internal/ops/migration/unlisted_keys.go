@@ -16,12 +16,16 @@ import (
 
 // hasEveryKey is true only for Amazon S3 and photostore. Any other store may be MinIO behind a proxy.
 func (l *listing) hasEveryKey(ctx context.Context) bool {
-	if l.isAWS {
-		return true
+	return l.isAWS || l.remote.headBucket(ctx).Get(model.LineageHeader) != ""
+}
+
+// headBucket returns nil after any error.
+func (r *Remote) headBucket(ctx context.Context) http.Header {
+	output, err := r.client.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &r.bucket})
+	if err != nil {
+		return nil
 	}
-	output, err := l.remote.client.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &l.remote.bucket})
-	return err == nil &&
-		awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header.Get(model.LineageHeader) != ""
+	return awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header
 }
 
 // checkUnlistedKey compares a key of Options.UnlistedKeys.
@@ -41,7 +45,7 @@ func (c *checker) checkUnlistedKey(ctx context.Context, key string) error {
 // readEntry returns nil if the remote lacks key.
 func (r *Remote) readEntry(ctx context.Context, key string) (*entry, error) {
 	object, err := r.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &r.bucket, Key: new(r.prefix + key)})
-	if hasStatus(err, http.StatusNotFound) {
+	if hasStatus(err, http.StatusNotFound, http.StatusBadRequest) { // A store may refuse a key that it cannot have.
 		return nil, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("read %q of %s: %w", key, r.path, err)
