@@ -116,49 +116,6 @@ func TestFirstCopyChangesAndFailover(t *testing.T) {
 	bucket.RequireObject("edited", edited)
 }
 
-func TestMirrorToMinIO(t *testing.T) {
-	harness.SkipWithoutPrograms(t)
-	t.Parallel()
-	source := harness.StartCluster(t, smallCluster)
-	address, layout := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t)), source.GetLayout()
-	server := harness.NewCommand(t, []string{
-		"MINIO_ROOT_USER=" + layout.AccessKeyID, "MINIO_ROOT_PASSWORD=" + layout.SecretAccessKey,
-		"MINIO_UPDATE=off", "MINIO_CALLHOME_ENABLE=off", "MINIO_BROWSER=off",
-	}, "minio", "server", "--address", address, "--certs-dir", t.TempDir(), t.TempDir())
-	require.NoError(t, server.Start())
-	t.Cleanup(func() { _ = server.Wait() })
-	s := connectSites(t, source,
-		source.NewS3Client("gateway-1", func(options *s3.Options) { options.BaseEndpoint = new("http://" + address) }))
-	s.lacksACLs = true
-	bucket := testFirstCopyAndChanges(t, s)
-	requireInnerWhitespaceIsCopied(t, s, bucket)
-	requireKeysStayDistinct(t, s, bucket)
-}
-
-// requireInnerWhitespaceIsCopied uploads a header whose whitespace MinIO reduces before it verifies a signature.
-func requireInnerWhitespaceIsCopied(t *testing.T, s *sites, bucket *harness.Bucket) {
-	_, err := bucket.Client.PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: &bucket.Name, Key: new("screenshot"), ContentDisposition: new("inline; filename=\"10.00\u202fAM\""),
-	})
-	require.NoError(t, err)
-	s.requireConvergence(bucket.Name)
-}
-
-// requireKeysStayDistinct changes keys that MinIO takes for others, or refuses.
-func requireKeysStayDistinct(t *testing.T, s *sites, bucket *harness.Bucket) {
-	bucket.PutRandomObject("a/b", 100)
-	s.requireConvergence("photos")
-	expected := s.describeBucket(s.destination, "photos")
-	aliases := []string{"/a/b", "a//b", "a/./b", "a/c/../b", "a__XLDIR__", strings.Repeat("x", 300)}
-	for _, key := range aliases {
-		bucket.PutRandomObject(key, 100)
-	}
-	s.source.WaitForMirror(func(mirror statusapi.MirrorStatus) bool { return int(mirror.FailedCount) == len(aliases) })
-	require.Equal(t, expected, s.describeBucket(s.destination, "photos"))
-	harness.DeleteKeys(t, bucket, aliases)
-	s.requireConvergence("photos")
-}
-
 func TestMirrorCannotHideAnotherCopy(t *testing.T) {
 	s, _ := startSites(t, smallCluster)
 	s.source.CreateBucket("photos").PutRandomObject("photo", 100)

@@ -91,8 +91,9 @@ func TestLatePutDoesNotUndoItsDelete(t *testing.T) {
 	s.source.WaitForMirror(harness.IsMirrorComplete)
 
 	bucket.PutRandomObject("late", 100)
-	require.Equal(t, http.StatusOK, <-latePutStatus)
-	waitUntilAbsent(t, second.OpenBucket("photos", "gateway-1"), "late")
+	require.NotEqual(t, http.StatusOK, <-latePutStatus)
+	_, err = second.OpenBucket("photos", "gateway-1").GetObject(t.Context(), "late")
+	require.Equal(t, "NoSuchKey", harness.GetErrorCode(err))
 }
 
 // requireHeldChanges takes a part of each line that the mirror must have recorded.

@@ -11,12 +11,10 @@ type ChangedKey struct {
 	indexcmd.ObjectKey
 	// IsPlainDelete means that the command cannot have given the key a current object.
 	IsPlainDelete bool
-	// BatchTime is indexcmd.Batch.Time. No timestamp that the command assigns is earlier.
+	// BatchTime is the batch's stamp, or its Time if it has none. No timestamp that the command assigns is earlier.
 	BatchTime int64
 	// ChangesACL means that the command sets the ACL of an existing version.
 	ChangesACL bool
-	// MayAddPrivateVersion means that the command stores a version that is not known to be public.
-	MayAddPrivateVersion bool
 }
 
 // ListChangedKeys returns the keys whose versions entries may have changed, in log order. A key can occur
@@ -28,14 +26,15 @@ func ListChangedKeys(entries []model.LogEntry) (keys []ChangedKey) {
 		if len(entry.Proposal) == 0 || codec.Unmarshal(entry.Proposal, &batch) != nil {
 			continue
 		}
+		if batch.Stamp != nil {
+			batch.Time = batch.Stamp.Time
+		}
 		for index := range batch.Commands {
 			command := &batch.Commands[index]
 			if key, hasKey := command.GetObjectKey(); hasKey {
 				isPlainDelete := command.DeleteObject != nil && command.DeleteObject.Version == model.LatestVersion
 				changesACL := command.UpdateObject != nil && command.UpdateObject.IsPublic != nil
-				mayAddPrivateVersion := command.PutObject != nil && !command.PutObject.Object.Attributes.IsPublic ||
-					command.CompleteUpload != nil || command.RewriteObject != nil || command.LinkVersion != nil
-				keys = append(keys, ChangedKey{key, isPlainDelete, batch.Time, changesACL, mayAddPrivateVersion})
+				keys = append(keys, ChangedKey{key, isPlainDelete, batch.Time, changesACL})
 			} else if command.Maintenance != nil && command.Maintenance.ExpireVersion != nil {
 				keys = append(keys,
 					ChangedKey{ObjectKey: command.Maintenance.ExpireVersion.Target, BatchTime: batch.Time})

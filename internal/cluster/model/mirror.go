@@ -3,7 +3,7 @@ package model
 // MaxMirrorCount bounds the mirrors whose reports the index stores.
 const MaxMirrorCount = 32
 
-// MirrorReport is the newest progress of one mirror. Its times are in milliseconds since the Unix epoch.
+// MirrorReport is the newest progress of one mirror. From Format5, its times are those of the ClusterClock.
 type MirrorReport struct {
 	Name        string `cbor:"1,keyasint"`
 	Destination string `cbor:"2,keyasint,omitempty"`
@@ -28,6 +28,24 @@ type MirrorReport struct {
 	RecheckCount int64 `cbor:"16,keyasint,omitempty"`
 	// Buckets has SOURCE=TARGET for each bucket, in sorted order. It is stored from Format4.
 	Buckets []string `cbor:"17,keyasint,omitempty"`
+	// ClockResetIndex is the log index of the last ClockReset that precedes the times of the report.
+	ClockResetIndex LogIndex `cbor:"620,keyasint,omitempty"`
+}
+
+// ApplyClockResets returns r in the present cluster time. A time from before a reset would cover the changes after it.
+func (r MirrorReport) ApplyClockResets(resets []ClockReset) MirrorReport {
+	for _, reset := range resets {
+		if reset.Index > r.ClockResetIndex {
+			r.ReportedAt, r.CurrentAt = reset.ConvertTime(r.ReportedAt), reset.ConvertTime(r.CurrentAt)
+			r.ErasedUntil, r.ClockResetIndex = min(r.ErasedUntil, reset.Time), reset.Index
+		}
+	}
+	return r
+}
+
+// ConvertTime returns the time that has the same age after r as formerTime had before it. A positive time stays so.
+func (r ClockReset) ConvertTime(formerTime int64) int64 {
+	return max(min(formerTime, 1), min(r.Time, formerTime-max(0, r.FormerTime-r.Time)))
 }
 
 // LineageHeader has the Lineage in the response to HeadBucket, so that a mirror detects a restored destination.

@@ -17,5 +17,11 @@ func (x *Index) ListDigests() (digests []model.Digest) {
 	return digests
 }
 
-// ListMirrors returns the newest report of each mirror. The caller must not modify them.
-func (x *Index) ListMirrors() []model.MirrorReport { return x.state.Load().Mirrors }
+// ListMirrors returns the newest report of each mirror, in the present cluster time.
+func (x *Index) ListMirrors() (reports []model.MirrorReport) {
+	state := x.state.Load()
+	for _, report := range state.Mirrors {
+		reports = append(reports, report.ApplyClockResets(state.ClockResets))
+	}
+	return reports
+}

@@ -28,7 +28,7 @@ func TestFastClocksHideNoAge(t *testing.T) {
 }
 
 func TestMirrorReportReturnsTheSourceClock(t *testing.T) {
-	f := newFixture(t, 1)
+	f := newFixtureWithFormat(t, 1, model.Format4)
 	present := f.now.UnixMilli()
 	f.now = f.now.Add(time.Hour)
 	report := model.MirrorReport{Name: "second", ReportedAt: present, CurrentAt: present, ErasedUntil: present}

@@ -38,7 +38,7 @@ func TestStoppedMirrorCoversNoLaterDeleteAfterAClockCorrection(t *testing.T) {
 }
 
 func TestOnlyANewPassRaisesAMirrorsErasure(t *testing.T) {
-	f := newFixture(t, 1)
+	f := newFixtureWithFormat(t, 1, model.Format4)
 	commitReport := func(erasedUntil int64, isRepeated bool) int64 {
 		f.requireCommit(indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{
 			Report:          model.MirrorReport{Name: "second", ErasedUntil: erasedUntil},
@@ -81,4 +81,24 @@ func TestCorrectedSlowClockDoesNotAgeAStoppedMirror(t *testing.T) {
 		f.advanceTime(time.Minute, 30*time.Second)
 	}
 	require.Equal(t, reportedAt.UnixMilli(), f.ListMirrors()[0].CurrentAt)
+}
+
+func TestReportFromBeforeAClockResetCoversNoLaterChange(t *testing.T) {
+	f := newFixture(t, 1)
+	f.advanceTime(2*time.Hour, time.Minute)
+	commitReport := func(name string, reportedAt time.Time) {
+		report := model.MirrorReport{Name: name, CurrentAt: reportedAt.UnixMilli(), ErasedUntil: reportedAt.UnixMilli()}
+		f.requireCommit(indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{Report: report}})
+	}
+	formerTime := f.now
+	commitReport("stopped", formerTime)
+	f.setClock(-time.Hour)
+	resetAt := f.now
+	commitReport("unaware", formerTime)
+	f.advanceTime(2*time.Hour, time.Minute)
+	require.Len(t, f.ListMirrors(), 2)
+	for _, report := range f.ListMirrors() {
+		require.WithinRange(t, time.UnixMilli(report.CurrentAt), resetAt.Add(-5*time.Second), resetAt)
+		require.Equal(t, resetAt.UnixMilli(), report.ErasedUntil)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -75,34 +74,33 @@ func (d *destination) headObject(ctx context.Context, target location) (http.Hea
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	output, err := d.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &target.bucket, Key: &target.key})
-	if getStatus(err) == http.StatusBadRequest {
-		// Only a response with a body names the reason.
-		input := &s3.GetObjectTaggingInput{Bucket: &target.bucket, Key: &target.key}
-		if _, reason := d.client.GetObjectTagging(ctx, input); isInvalidKey(reason) {
-			return nil, nil
+	if status := getStatus(err); status == http.StatusNotFound || status == http.StatusBadRequest {
+		if isAbsent, readErr := d.checkAbsence(ctx, target); isAbsent || readErr != nil {
+			return nil, readErr
 		}
-	}
-	if getStatus(err) == http.StatusNotFound {
-		return nil, d.confirmAbsence(ctx, target)
+		return nil, fmt.Errorf("GetObject found an object for which HeadObject returned %d", status)
 	} else if err != nil {
 		return nil, err
 	}
 	return awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header, nil
 }
 
-// confirmAbsence fails unless an S3 error code says that target does not exist. The response to a HEAD has no
+// checkAbsence is true only if an S3 error code says that target does not exist. The response to a HEAD has no
 // error code, and a proxy without a route to the store also answers 404.
-func (d *destination) confirmAbsence(ctx context.Context, target location) error {
-	output, err := d.client.GetObject(ctx,
-		&s3.GetObjectInput{Bucket: &target.bucket, Key: &target.key, Range: new("bytes=0-0")})
-	if err == nil {
-		defer output.Body.Close()
-		return errors.New("GetObject found an object for which HeadObject returned 404")
+func (d *destination) checkAbsence(ctx context.Context, target location) (isAbsent bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := d.sendRequest(ctx, http.MethodGet, target, http.Header{"Range": {"bytes=0-0"}}, nil, 0)
+	switch code := model.Code(getErrorCode(err)); {
+	case err == nil:
+		_, _ = io.CopyN(io.Discard, response.Body, 2) // The connection stays open only at the end of the body.
+		return false, response.Body.Close()
+	case code == model.CodeNoSuchKey, code == model.CodeNoSuchBucket, isInvalidKey(err):
+		return true, nil
+	case code == "InvalidRange", code == "InvalidObjectState": // The object is empty or archived.
+		return false, nil
 	}
-	if code := model.Code(getErrorCode(err)); code == model.CodeNoSuchKey || code == model.CodeNoSuchBucket {
-		return nil
-	}
-	return fmt.Errorf("confirm the 404 of HeadObject: %w", err)
+	return false, err
 }
 
 // compareObject compares the bodies only by their ETags, and not at all if object needsSplit.
@@ -119,33 +117,38 @@ func (d *destination) compareObject(
 		!maps.Equal(normalizeHeader(header), normalizeHeader(buildHeader(object))) {
 		return difference{inContent: true}, copied, nil
 	}
-	found, copied.mayHidePublicACL, err = d.compareAttributes(ctx, target, object)
+	if found.inTags, err = d.compareTags(ctx, target, object); err != nil {
+		return found, copied, err
+	}
+	isPublic, hasACLs, err := d.readACL(ctx, target)
+	found.inACL = hasACLs && isPublic != object.Attributes.IsPublic
+	copied.mayHidePublicACL = hasACLs && !isPublic && !object.Attributes.IsPublic
 	return found, copied, err
 }
 
-// compareAttributes compares the tags and the ACL of a copy that exists.
-func (d *destination) compareAttributes(
+// compareTags finds no difference at a store without tags.
+func (d *destination) compareTags(
 	ctx context.Context, target location, object *model.Object,
-) (found difference, mayHidePublicACL bool, err error) {
+) (isDifferent bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	// A store without tags or without ACLs cannot differ in them.
 	tags, err := d.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: &target.bucket, Key: &target.key})
-	if err == nil {
-		found.inTags = encodeTags(tags.TagSet) != encodeTags(convertTags(object))
-	} else if getStatus(err) != http.StatusNotImplemented {
-		return found, false, err
+	if getStatus(err) == http.StatusNotImplemented {
+		return false, nil
 	}
+	return err == nil && encodeTags(tags.TagSet) != encodeTags(convertTags(object)), err
+}
+
+func (d *destination) readACL(ctx context.Context, target location) (isPublic, hasACLs bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	acl, err := d.client.GetObjectAcl(ctx, &s3.GetObjectAclInput{Bucket: &target.bucket, Key: &target.key})
-	if err == nil {
-		found.inACL = object.Attributes.IsPublic != slices.ContainsFunc(acl.Grants, func(grant types.Grant) bool {
-			return grant.Grantee != nil && aws.ToString(grant.Grantee.URI) == allUsersURI
-		})
-		mayHidePublicACL = !object.Attributes.IsPublic && !found.inACL
-	} else if getStatus(err) != http.StatusNotImplemented {
-		return found, false, err
+	if getStatus(err) == http.StatusNotImplemented {
+		return false, false, nil
 	}
-	return found, mayHidePublicACL, nil
+	return err == nil && slices.ContainsFunc(acl.Grants, func(grant types.Grant) bool {
+		return grant.Grantee != nil && aws.ToString(grant.Grantee.URI) == allUsersURI
+	}), true, err
 }
 
 // compareBody reads both bodies. A copy that cannot be read counts as different, because an upload repairs it.

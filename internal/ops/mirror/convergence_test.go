@@ -20,6 +20,7 @@ func respondNotFound(writer http.ResponseWriter, _ *http.Request) bool {
 }
 
 func TestNotFoundFromAProxyDoesNotDropADelete(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, _, stop := startMockMirror(t, time.Second)
 		defer stop()
@@ -33,6 +34,7 @@ func TestNotFoundFromAProxyDoesNotDropADelete(t *testing.T) {
 }
 
 func TestACLSettingThatOnlyAWorkerHasReadIsCorrected(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, _, stop := startMockMirror(t, 0)
 		defer stop()
@@ -66,6 +68,7 @@ func TestACLSettingThatOnlyAWorkerHasReadIsCorrected(t *testing.T) {
 }
 
 func TestChangeWithAnEqualETagDoesNotReadTheCopy(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
@@ -88,6 +91,7 @@ func TestChangeWithAnEqualETagDoesNotReadTheCopy(t *testing.T) {
 }
 
 func TestEmptiedDestinationIsNoticedDespiteACopyOfTheOldestObject(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, _, stop := startMockMirror(t, 0)
 		defer stop()
@@ -101,6 +105,7 @@ func TestEmptiedDestinationIsNoticedDespiteACopyOfTheOldestObject(t *testing.T) 
 }
 
 func TestLongTagsNeedNoTaggingRequestIfTheHeaderIsAccepted(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, _, stop := startMockMirror(t, 0)
 		defer stop()
@@ -123,6 +128,7 @@ func TestLongTagsNeedNoTaggingRequestIfTheHeaderIsAccepted(t *testing.T) {
 }
 
 func TestEmptiedDestinationIsNoticedDespiteAFailedKey(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
@@ -144,6 +150,7 @@ func TestEmptiedDestinationIsNoticedDespiteAFailedKey(t *testing.T) {
 }
 
 func TestEmptiedDestinationIsNoticedDespiteARecheck(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()

@@ -11,6 +11,7 @@ import (
 
 // The mock's listing of the destination omits every key.
 func TestScanDeletesAKeyThatMinIODoesNotList(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const key = "Qz7kX2wV/b9Lm4RtY"
 		s, m, stop := startMockMirror(t, 0)
@@ -32,6 +33,7 @@ func TestScanDeletesAKeyThatMinIODoesNotList(t *testing.T) {
 }
 
 func TestUpgradedMirrorRecordsItsCopiedKeys(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		s.changeAndWait("photo/thumbnail", "content")
@@ -46,22 +48,5 @@ func TestUpgradedMirrorRecordsItsCopiedKeys(t *testing.T) {
 		require.NoError(t, m.restartAtEndOfLog(t.Context(), false))
 		time.Sleep(time.Minute)
 		s.runLocked(func() { require.Empty(t, s.destination) })
-	})
-}
-
-// Release 0.3.0 drops HasCopiedKeys, and deletes a copy without its row.
-func TestUpgradeAfterARollbackErasesTheDeletedCopiedKeys(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		name := objectName{Bucket: "photos", Key: "Qz7kX2wV/b9Lm4RtY"}
-		s, m, stop := startMockMirror(t, 0)
-		require.NoError(t, m.queue.updateState(func(stored *state, u *update) {
-			u.setRow(name.encodeRowKey(rowCopied), true)
-			stored.HasCopiedKeys = false
-		}))
-		stop()
-		m, stop = s.startMirror(t, m.Directory, 0)
-		defer stop()
-		time.Sleep(4 * logReadDuration)
-		require.NotContains(t, readQueueFiles(t, m), name.Key)
 	})
 }

@@ -2,41 +2,61 @@ package mirror
 
 import (
 	"context"
-	"errors"
 	"net/http"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/encoding/httpbinding"
 
 	"photostore/internal/cluster/model"
 )
 
-// restrictDelayedCopy makes the copy of a deleted object private if the tasks may stand for a change that made
-// the object private. The source no longer has its ACL.
-func (s *keySync) restrictDelayedCopy(ctx context.Context, stored state) error {
-	// A scan finds a new deletion after changes that the mirror has not read.
-	isUnknown := s.hasScanTask && (s.delayedAt == 0 || stored.Buckets[s.name.Bucket].IgnoresACLs)
-	s.mayRevokeAccess = s.mayRevokeAccess || s.changesACL || isUnknown // A retry inherits it.
+// restrictDelayedCopy makes the copy of a deleted object private. The object may have become private just before its
+// deletion, and the source no longer has its ACL.
+func (s *keySync) restrictDelayedCopy(ctx context.Context) error {
 	// With SkipsACLs, only copies from before that option can be public, and a scan covers those.
-	if !s.mayRevokeAccess || s.SkipsACLs && !s.mayContinueScan {
+	if s.SkipsACLs && !s.mayContinueScan {
 		return nil
 	}
-	if err := s.destination.checkKey(ctx, s.getTarget()); errors.Is(err, errKeyNotStorable) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	header, err := s.destination.headObject(ctx, s.getTarget())
+	exists, err := s.findDeletedCopy(ctx)
 	if getStatus(err) == http.StatusBadRequest && s.isCopyAbsent(ctx) {
 		return nil
-	} else if header == nil {
+	} else if !exists || err != nil {
 		return err
 	}
-	private := &model.Object{}
-	found, mayHidePublicACL, err := s.destination.compareAttributes(ctx, s.getTarget(), private)
-	if err != nil || !found.inACL && !mayHidePublicACL {
+	target := s.getTarget()
+	isPublic, hasACLs, err := s.destination.readACL(ctx, target)
+	if err != nil || !hasACLs {
 		return err
 	}
-	err = s.recordWrite(s.destination.updateObject(ctx, s.getTarget(), private, difference{inACL: true}))
-	if !found.inACL && isRefusal(err) && !isOverload(err) {
-		return nil // The bucket may have ACLs disabled.
+	// The destination's settings may hide a public grant, so a copy that reads as private is reset too.
+	err = s.recordWrite(s.destination.updateObject(ctx, target, &model.Object{}, difference{inACL: true}))
+	switch {
+	case isPublic || !isRefusal(err) || isOverload(err):
+		return err
+	case getErrorCode(err) == "AccessControlListNotSupported" && (s.delayedAt == 0 || s.mayContinueScan):
+		return s.recordWrite(s.destination.copyOntoItself(ctx, target))
 	}
+	return nil
+}
+
+// copyOntoItself drops a grant that a bucket with ACLs disabled hides, and does not let PutObjectAcl change.
+func (d *destination) copyOntoItself(ctx context.Context, target location) error {
+	header, err := d.headObject(ctx, target)
+	if header == nil {
+		return err
+	}
+	var object model.Object
+	for name := range normalizeHeader(header) {
+		object.Attributes.Headers = append(object.Attributes.Headers,
+			model.Pair{Name: name, Value: strings.Join(header[name], ",")})
+	}
+	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
+	defer cancel()
+	_, err = d.client.CopyObject(ctx, &s3.CopyObjectInput{
+		Bucket: &target.bucket, Key: &target.key, MetadataDirective: types.MetadataDirectiveReplace,
+		CopySource: new(target.bucket + "/" + httpbinding.EscapePath(target.key, false)),
+	}, withAttributes(&object))
 	return err
 }

@@ -8,66 +8,50 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"photostore/internal/cluster/indexcmd"
 )
 
-func TestDelayedCopyIsPrivateIfItsObjectMayHaveBeen(t *testing.T) {
-	for name, expectsPublic := range map[string]bool{
-		"plain delete": true, "tags": true, "later scan": true, "refused ACL": true,
-		"ACL": false, "overwrite": false, "ignored ACLs": false,
+func TestDelayedCopyIsPrivate(t *testing.T) {
+	t.Parallel()
+	for refusalCode, expectedFailedCount := range map[string]int64{
+		"": 0, "AccessControlListNotSupported": 0, "AccessDenied": 1,
 	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { testDelayedCopyACL(t, name, expectsPublic) })
+		t.Run(refusalCode, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { testDelayedCopyACL(t, refusalCode, expectedFailedCount) })
 		})
 	}
 }
 
-func testDelayedCopyACL(t *testing.T, scenario string, expectsPublic bool) {
+// testDelayedCopyACL answers PutObjectAcl with refusalCode, unless that is empty.
+func testDelayedCopyACL(t *testing.T, refusalCode string, expectedFailedCount int64) {
 	const deleteDelay = 4 * logReadDuration
-	s, m, stop := startMockMirror(t, deleteDelay)
+	s, _, stop := startMockMirror(t, deleteDelay)
 	defer stop()
 	s.changeAndWait("photo", "content")
-	synctest.Wait() // One page of the log must have all of the following changes.
 	isPublic := true
 	s.runLocked(func() {
 		s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
-			switch query := request.URL.Query(); {
-			case query.Has("list-type"):
-				fmt.Fprint(writer, "<ListBucketResult><Contents><Key>photo</Key></Contents></ListBucketResult>")
-			case !query.Has("acl"):
+			switch {
+			case request.Header.Get("X-Amz-Copy-Source") == "photos/photo":
+				isPublic = false
+				fmt.Fprint(writer, "<CopyObjectResult/>")
+			case !request.URL.Query().Has("acl"):
 				return false
-			case request.Method == http.MethodPut && scenario == "refused ACL":
-				writer.WriteHeader(http.StatusForbidden)
+			case request.Method == http.MethodPut && refusalCode != "":
+				writer.WriteHeader(http.StatusBadRequest)
+				fmt.Fprintf(writer, "<Error><Code>%s</Code></Error>", refusalCode)
 			case request.Method == http.MethodPut:
 				isPublic = request.Header.Get("X-Amz-Acl") != "private"
-			case isPublic:
+			case isPublic && refusalCode != "AccessControlListNotSupported":
 				fmt.Fprint(writer, "<AccessControlPolicy><AccessControlList><Grant><Grantee><URI>", allUsersURI,
 					"</URI></Grantee></Grant></AccessControlList></AccessControlPolicy>")
 			}
 			return true
 		}
-		change := &indexcmd.UpdateObject{Target: indexcmd.ObjectKey{Bucket: mockSourceBucket.ID, Key: "photo"}}
-		if scenario == "ACL" || scenario == "refused ACL" {
-			change.IsPublic = new(false)
-		}
-		if change.IsPublic != nil || scenario == "tags" {
-			s.appendCommand(indexcmd.Command{UpdateObject: change})
-		}
 	})
-	if scenario == "overwrite" {
-		s.changeSource("photo", "private content")
-	}
 	s.changeAndWait("photo", "")
-	require.NoError(t, m.queue.updateState(func(edited *state, u *update) {
-		edited.recordACLSetting(u, "photos", scenario == "ignored ACLs")
-		if scenario == "later scan" {
-			edited.restartScan(u, "photos", edited.FollowedAt)
-		}
-	}))
-	time.Sleep(time.Minute)
 	s.runLocked(func() {
-		require.Equal(t, expectsPublic, isPublic)
+		require.Equal(t, expectedFailedCount, s.report.FailedCount)
+		require.Equal(t, expectedFailedCount > 0, isPublic)
 		require.Equal(t, "content", s.destination["photo"])
 	})
 	time.Sleep(deleteDelay)
@@ -75,6 +59,7 @@ func testDelayedCopyACL(t *testing.T, scenario string, expectsPublic bool) {
 }
 
 func TestDelayedDeleteWithSkipsACLsNeedsNoACLPermission(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := &mockSites{source: map[string]string{}, destination: map[string]string{}, changeTimes: map[string]int64{}}
 		s.configureMirror = func(m *mirror) { m.SkipsACLs = true }
@@ -102,12 +87,15 @@ func TestDelayedDeleteWithSkipsACLsNeedsNoACLPermission(t *testing.T) {
 }
 
 func TestRetryWithSkipsACLsChecksTheDelayedCopy(t *testing.T) {
+	t.Parallel()
 	d := startHandlerDestination(t, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.WriteHeader(http.StatusForbidden)
 	})
 	s := keySync{
-		mirror: &mirror{Config: Config{SkipsACLs: true, Buckets: map[string]string{"a": "a"}}, destination: d},
-		name:   objectName{Bucket: "a", Key: "photo"}, mayRevokeAccess: true, mayContinueScan: true,
+		mirror: &mirror{
+			Config: Config{SkipsACLs: true, Buckets: map[string]string{"a": "a"}}, destination: d, queue: &queue{},
+		},
+		name: objectName{Bucket: "a", Key: "photo"}, mayContinueScan: true,
 	}
-	require.Equal(t, http.StatusForbidden, getStatus(s.restrictDelayedCopy(t.Context(), state{})))
+	require.Equal(t, http.StatusForbidden, getStatus(s.restrictDelayedCopy(t.Context())))
 }

@@ -2,20 +2,23 @@ package mirror
 
 import (
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
-	"slices"
-	"sync"
+	"strconv"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/encoding/httpbinding"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"photostore/internal/cluster/model"
@@ -38,11 +41,12 @@ type DestinationConfig struct {
 // destination sends each request once, since the mirror must know of every write without an answer.
 type destination struct {
 	DestinationConfig
-	client     *s3.Client
-	httpClient *http.Client
-	signer     requestSigner
-	// keptProbeKeys has each result of probeKey by its key.
-	keptProbeKeys sync.Map
+	client      *s3.Client
+	httpClient  *http.Client
+	signer      requestSigner
+	probePrefix string
+	probeCache  probeCache
+	creations   creationTable
 	// maxPutSize is the largest body of one request, in bytes.
 	maxPutSize int64
 }
@@ -67,6 +71,7 @@ func newDestination(config DestinationConfig, concurrency int) *destination {
 	})
 	return &destination{
 		DestinationConfig: config, client: client, httpClient: httpClient, signer: signer, maxPutSize: 5 << 30,
+		probePrefix: generateProbePrefix(),
 	}
 }
 
@@ -108,7 +113,7 @@ func isOverload(err error) bool {
 func (d *destination) prepareBucket(ctx context.Context, name string, source *model.Bucket) (isEmpty bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	page, err := d.listKeys(ctx, name, "", 1)
+	page, err := d.listOneKey(ctx, name)
 	hasVersioning := source.Versioning == model.VersioningEnabled
 	if getStatus(err) == http.StatusNotFound {
 		err = d.createBucket(ctx, name, hasVersioning)
@@ -134,13 +139,18 @@ func (d *destination) recreateBucket(ctx context.Context, name string, source *m
 	return d.completeCreation(ctx, name)
 }
 
-// hasBucket recognizes source by its time of creation. An access key need not have the right to ask.
+// hasBucket recognizes source by its time of creation.
 func (d *destination) hasBucket(ctx context.Context, source *model.Bucket) bool {
-	output, err := d.client.ListBuckets(ctx, &s3.ListBucketsInput{})
-	return err == nil && slices.ContainsFunc(output.Buckets, func(bucket types.Bucket) bool {
-		return aws.ToString(bucket.Name) == source.Name &&
-			aws.ToTime(bucket.CreationDate).UnixMilli() == source.CreatedAt
-	})
+	header, _ := d.headBucket(ctx, source.Name)
+	return header.Get(model.CreationTimeHeader) == strconv.FormatInt(source.CreatedAt, 10)
+}
+
+func (d *destination) headBucket(ctx context.Context, bucket string) (http.Header, error) {
+	output, err := d.client.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &bucket})
+	if err != nil {
+		return nil, err
+	}
+	return awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header, nil
 }
 
 func (d *destination) createBucket(ctx context.Context, name string, hasVersioning bool) error {
@@ -185,51 +195,85 @@ func (d *destination) enableVersioning(ctx context.Context, name string) error {
 	return nil
 }
 
-func (d *destination) listKeys(ctx context.Context, bucket, after string, maxCount int32) (page keyPage, err error) {
-	input := &s3.ListObjectsV2Input{Bucket: &bucket, MaxKeys: &maxCount}
-	if after != "" {
-		input.StartAfter = &after
-	}
-	return d.listFirstPage(ctx, input)
+func (d *destination) listOneKey(ctx context.Context, bucket string) (keyPage, error) {
+	return d.listKeys(ctx, &s3.ListObjectsV2Input{Bucket: &bucket, MaxKeys: new(int32(1))})
 }
 
-func (d *destination) listFirstPage(ctx context.Context, input *s3.ListObjectsV2Input) (page keyPage, err error) {
-	bucket := *input.Bucket
+// listKeys returns the first page that has a key. Its nextKey is a continuation token, because StartAfter skips keys
+// at a store that does not list in byte order.
+func (d *destination) listKeys(ctx context.Context, template *s3.ListObjectsV2Input) (page keyPage, err error) {
+	input := *template
 	input.EncodingType = types.EncodingTypeUrl
-	// A store may return a truncated page without a key.
-	for pages := s3.NewListObjectsV2Paginator(d.client, input); len(page.keys) == 0 && pages.HasMorePages(); {
+	for {
 		pageCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-		output, err := pages.NextPage(pageCtx)
+		output, err := d.client.ListObjectsV2(pageCtx, &input)
 		cancel()
 		if err != nil {
-			return page, fmt.Errorf("list the destination bucket %s: %w", bucket, err)
+			return page, fmt.Errorf("list the destination bucket %s: %w", *input.Bucket, err)
 		}
 		for _, object := range output.Contents {
 			key := aws.ToString(object.Key)
 			if output.EncodingType == types.EncodingTypeUrl {
 				if key, err = url.QueryUnescape(key); err != nil {
-					return page, fmt.Errorf("decode a key of the destination bucket %s: %w", bucket, err)
+					return page, fmt.Errorf("decode a key of the destination bucket %s: %w", *input.Bucket, err)
 				}
 			}
-			if page.keys = append(page.keys, key); pages.HasMorePages() {
-				page.nextKey = key
-			}
+			page.keys = append(page.keys, key)
+		}
+		if !aws.ToBool(output.IsTruncated) {
+			return page, nil
+		}
+		token := aws.ToString(output.NextContinuationToken)
+		if token == "" || token == aws.ToString(input.ContinuationToken) {
+			return page, fmt.Errorf("a truncated listing of the destination bucket %s has no new continuation token",
+				*input.Bucket)
+		}
+		if input.ContinuationToken = &token; len(page.keys) > 0 {
+			page.nextKey = token
+			return page, nil
 		}
 	}
-	return page, nil
 }
 
 func (d *destination) deleteObject(ctx context.Context, target location) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	output, err := d.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &target.bucket, Key: &target.key})
-	if isInvalidKey(err) {
-		return nil
+	_, err := d.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &target.bucket, Key: &target.key})
+	if err != nil {
+		return err
 	}
-	if err == nil && !hasRequestID(output.ResultMetadata) {
-		if header, err := d.headObject(ctx, target); header != nil || err != nil {
-			return newUnconfirmedError("DeleteObject", err)
-		}
+	if isAbsent, err := d.checkAbsence(ctx, target); !isAbsent {
+		return newUnconfirmedError("DeleteObject", err)
 	}
-	return err
+	return nil
+}
+
+// sendRequest uses only the SDK's signer, because its client would take most of the CPU time of a small object.
+// It returns an error for a status above 299.
+func (d *destination) sendRequest(
+	ctx context.Context, method string, target location, header http.Header, body io.Reader, size int64,
+) (*http.Response, error) {
+	const unsignedPayload, maxErrorSize = "UNSIGNED-PAYLOAD", 8 << 10
+	request, err := http.NewRequestWithContext(ctx, method,
+		d.Endpoint+"/"+target.bucket+"/"+httpbinding.EscapePath(target.key, false), body)
+	if err != nil {
+		return nil, err
+	}
+	header.Set("X-Amz-Content-Sha256", unsignedPayload)
+	request.Header, request.ContentLength = header, size
+	credentials := aws.Credentials{AccessKeyID: d.AccessKeyID, SecretAccessKey: d.SecretAccessKey}
+	if err := d.signer.SignHTTP(ctx, credentials, request, unsignedPayload, "s3", d.Region, time.Now()); err != nil {
+		return nil, err
+	}
+	response, err := guardedClient{d.httpClient}.Do(request)
+	if err != nil || response.StatusCode < http.StatusMultipleChoices {
+		return response, err
+	}
+	defer response.Body.Close()
+	var failure smithy.GenericAPIError
+	content, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
+	_ = xml.Unmarshal(content, &failure) // A proxy may send no XML.
+	return nil, &smithyhttp.ResponseError{
+		Response: &smithyhttp.Response{Response: response}, Err: fmt.Errorf("%s of an object: %w", method, &failure),
+	}
 }

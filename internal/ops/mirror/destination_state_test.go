@@ -22,6 +22,7 @@ func isUpload(request *http.Request) bool {
 }
 
 func TestComparisonRenewsACopyThatPrecedesItsSource(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		isRestored, hasExpiry bool
 		expectedUploadCount   int
@@ -58,6 +59,7 @@ func TestComparisonRenewsACopyThatPrecedesItsSource(t *testing.T) {
 }
 
 func TestHiddenPublicACLIsRemoved(t *testing.T) {
+	t.Parallel()
 	for _, aclStatus := range []int{http.StatusOK, http.StatusBadRequest} {
 		t.Run(fmt.Sprint(aclStatus), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -88,6 +90,7 @@ func TestHiddenPublicACLIsRemoved(t *testing.T) {
 }
 
 func TestExpiryAtTheDestinationStartsNoScan(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
@@ -105,6 +108,7 @@ func TestExpiryAtTheDestinationStartsNoScan(t *testing.T) {
 }
 
 func TestRestoredDestinationIsComparedAgain(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		statusBeforeRestore int
 		hasQueuedChange     bool
@@ -148,6 +152,7 @@ func TestRestoredDestinationIsComparedAgain(t *testing.T) {
 }
 
 func TestHoldKeepsAHiddenPublicACL(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
@@ -178,6 +183,7 @@ func TestHoldKeepsAHiddenPublicACL(t *testing.T) {
 }
 
 func TestHeldFileListsAKeyWhoseComparisonFails(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
@@ -195,6 +201,7 @@ func TestHeldFileListsAKeyWhoseComparisonFails(t *testing.T) {
 }
 
 func TestRestartDoesNotMultiplyPendingRechecks(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		require.NoError(t, m.queue.updateTasks(func(u *update) {
@@ -209,11 +216,13 @@ func TestRestartDoesNotMultiplyPendingRechecks(t *testing.T) {
 }
 
 func TestLatin1MetadataEqualsItsEncodedForm(t *testing.T) {
+	t.Parallel()
 	require.Equal(t, normalizeHeader(http.Header{"X-Amz-Meta-Title": {"Kes\xe4"}}),
 		normalizeHeader(http.Header{"X-Amz-Meta-Title": {"=?UTF-8?b?S2Vzw6Q=?="}}))
 }
 
 func TestKeyProbeDeletesItsVersion(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
@@ -227,7 +236,7 @@ func TestKeyProbeDeletesItsVersion(t *testing.T) {
 				return false
 			}
 		})
-		require.NoError(t, m.destination.checkKey(t.Context(), location{"photos", "a" + minioDirectorySuffix}))
+		require.NoError(t, m.destination.requireProbes(t.Context(), "photos", listKeyProbes("a+b")))
 		require.Equal(t, []string{"1"}, deletedVersions)
 	})
 }
@@ -261,6 +270,7 @@ func countUploadsAfterGap(t *testing.T, changeAge time.Duration, isHolding bool)
 }
 
 func TestGapUploadsAChangedObjectIfACLsAreDisabled(t *testing.T) {
+	t.Parallel()
 	for _, isHolding := range []bool{false, true} {
 		require.Equal(t, 1, countUploadsAfterGap(t, 0, isHolding))
 		require.Zero(t, countUploadsAfterGap(t, time.Hour, isHolding))

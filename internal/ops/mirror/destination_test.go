@@ -39,6 +39,7 @@ func (b *mockBucket) ServeHTTP(writer http.ResponseWriter, request *http.Request
 }
 
 func TestRetryEnablesVersioningOfACreatedBucket(t *testing.T) {
+	t.Parallel()
 	for _, failureStatus := range []int{http.StatusServiceUnavailable, http.StatusForbidden} {
 		bucket := &mockBucket{failureStatus: failureStatus}
 		server := httptest.NewServer(bucket)
@@ -57,6 +58,7 @@ func TestRetryEnablesVersioningOfACreatedBucket(t *testing.T) {
 }
 
 func TestRecreatedBucketGetsVersioningAfterItsFirstCopies(t *testing.T) {
+	t.Parallel()
 	bucket := &mockBucket{failureStatus: http.StatusServiceUnavailable}
 	server := httptest.NewServer(bucket)
 	t.Cleanup(server.Close)

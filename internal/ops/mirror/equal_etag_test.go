@@ -24,6 +24,7 @@ func buildMD5Collision(t *testing.T) (first, second string) {
 }
 
 func TestOverwriteWithAnEqualMD5IsCopied(t *testing.T) {
+	t.Parallel()
 	first, second := buildMD5Collision(t)
 	for name, overwrite := range map[string]func(*testing.T, *mockSites, *mirror){
 		"change": func(_ *testing.T, s *mockSites, _ *mirror) { s.changeAndWait("photo", second) },
@@ -81,6 +82,7 @@ func TestOverwriteWithAnEqualMD5IsCopied(t *testing.T) {
 }
 
 func TestBodyIsTransferredOnlyAfterAPossibleOverwrite(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()

@@ -17,8 +17,7 @@ const rebuiltTaskCount = 4096
 type failedKey struct {
 	// TaskCount counts the key's tasks in laneRetries.
 	TaskCount int64 `cbor:"1,keyasint,omitempty"`
-	// ChangedAfter is zero unless the key's last attempt met a full or overloaded destination. The lag then covers
-	// the key from that time, in milliseconds since the Unix epoch.
+	// ChangedAfter is zero unless one of them has task.CountsInLag. The lag then covers the key from that time.
 	ChangedAfter int64 `cbor:"2,keyasint,omitempty"`
 }
 
@@ -45,18 +44,22 @@ func (t *failureTotals) addRow(row failedKey, sign int64) {
 	}
 }
 
-// encodeFailedRowKey uses a digest, because release 0.3.0 would not erase the name after a rollback.
+// encodeFailedRowKey uses a digest, which bounds the size of the row.
 func (n objectName) encodeFailedRowKey() []byte {
 	digest := sha256.Sum256(n.encodeRowKey(rowFailed))
 	return append([]byte{rowFailed}, digest[:16]...)
 }
 
 // countRetries records that the update changes the number of a key's tasks in laneRetries by delta.
-func (u *update) countRetries(name objectName, delta, changedAfter int64) {
+func (u *update) countRetries(retry *task, delta int64) {
 	if u.retryChanges == nil {
 		u.retryChanges = map[objectName]failedKey{}
 	}
-	u.retryChanges[name] = failedKey{u.retryChanges[name].TaskCount + delta, changedAfter}
+	row := u.retryChanges[retry.Name]
+	if row.TaskCount += delta; delta > 0 && retry.CountsInLag {
+		row.ChangedAfter = retry.ChangedAfter
+	}
+	u.retryChanges[retry.Name] = row
 }
 
 func (u *update) storeFailedKeys() {
@@ -64,6 +67,9 @@ func (u *update) storeFailedKeys() {
 		var previous failedKey
 		rowKey := name.encodeFailedRowKey()
 		u.err = errors.Join(u.err, u.queue.readRow(rowKey, &previous))
+		if previous.ChangedAfter != 0 && (row.TaskCount != 0 || previous.TaskCount > 1) { // An earlier task remains.
+			row.ChangedAfter = min(previous.ChangedAfter, cmp.Or(row.ChangedAfter, previous.ChangedAfter))
+		}
 		if row.TaskCount += previous.TaskCount; row.TaskCount == 0 {
 			u.deleteRow(rowKey)
 		} else if row != previous {
@@ -88,8 +94,7 @@ func (q *queue) loadRetries() error {
 	if err = errors.Join(err, rows.Close()); err != nil {
 		return err
 	}
-	taskCount := q.counters.failures.taskCount
-	if taskCount != q.counters.TaskCounts[laneRetries] || taskCount > 0 && !q.state.HasCopiedKeys {
+	if q.counters.failures.taskCount != q.counters.TaskCounts[laneRetries] {
 		return q.rebuildFailedKeys()
 	}
 	return nil
@@ -111,7 +116,7 @@ func (q *queue) rebuildFailedKeys() error {
 			for ; rows.Valid() && u.err == nil && len(u.retryChanges) < rebuiltTaskCount; rows.Next() {
 				var failed task
 				u.err = codec.Unmarshal(rows.Value(), &failed)
-				u.countRetries(failed.Name, 1, failed.ChangedAfter)
+				u.countRetries(&failed, 1)
 			}
 		})
 	}

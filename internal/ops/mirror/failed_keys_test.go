@@ -13,6 +13,7 @@ import (
 )
 
 func TestFailedCountIsExactForManyKeys(t *testing.T) {
+	t.Parallel()
 	const keyCount = maxRememberedKeys + 10
 	q, err := openQueue(t.TempDir(), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
@@ -26,14 +27,15 @@ func TestFailedCountIsExactForManyKeys(t *testing.T) {
 }
 
 func TestFailedCountFollowsRetriesOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	q, err := openQueue(directory, logger)
 	require.NoError(t, err)
 	require.NoError(t, q.updateTasks(func(u *update) {
 		for _, key := range []string{"a", "a", "b"} {
-			u.addTask(laneRetries, 0, task{Name: objectName{Key: "finished after the rollback"}})
-			u.setRow(encodeTaskKey(laneRetries, 0, u.counters.LastSequence), &task{Name: objectName{Key: key}})
+			u.addTask(laneRetries, 0, task{Name: objectName{Key: key}})
 		}
+		u.retryChanges = nil // Release 0.3.0 writes no rowFailed.
 	}))
 	require.NoError(t, q.database.Close())
 	q, err = openQueue(directory, logger)
@@ -48,6 +50,7 @@ func TestFailedCountFollowsRetriesOfAnEarlierRelease(t *testing.T) {
 }
 
 func TestFullDestinationEndsAComparisonAndKeepsTheLag(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer func() { stop() }()
@@ -75,6 +78,7 @@ func TestFullDestinationEndsAComparisonAndKeepsTheLag(t *testing.T) {
 }
 
 func TestRefusedDeleteEndsOnlyIfTheListingLacksTheKey(t *testing.T) {
+	t.Parallel()
 	for listedKey, expectedCount := range map[string]int64{"photo": 1, "photo2": 0} {
 		synctest.Test(t, func(t *testing.T) {
 			s, _, stop := startMockMirror(t, 0)
@@ -84,7 +88,7 @@ func TestRefusedDeleteEndsOnlyIfTheListingLacksTheKey(t *testing.T) {
 					if strings.HasSuffix(request.URL.Path, "/photo") {
 						writer.WriteHeader(http.StatusBadRequest)
 					} else {
-						fmt.Fprintf(writer, "<Result><Contents><Key>%s</Key></Contents></Result>", listedKey)
+						fmt.Fprintf(writer, "<ListBucketResult><Contents><Key>%s</Key></Contents></ListBucketResult>", listedKey)
 					}
 					return true
 				}
@@ -94,4 +98,27 @@ func TestRefusedDeleteEndsOnlyIfTheListingLacksTheKey(t *testing.T) {
 			s.runLocked(func() { require.Equal(t, expectedCount, s.report.FailedCount) })
 		})
 	}
+}
+
+func TestLagCoversAnOverloadedRetryAfterAnotherError(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		startedAt := time.Now().UnixMilli()
+		require.NoError(t, m.beginHold("a test"))
+		s.runLocked(func() { s.source["photo"], s.writeStatus = "content", http.StatusServiceUnavailable })
+		require.NoError(t, m.restartAtEndOfLog(t.Context(), false))
+		time.Sleep(logReadDuration + time.Second)
+		s.runLocked(func() { require.LessOrEqual(t, s.report.CurrentAt, startedAt) })
+		for _, status := range []int{http.StatusForbidden, http.StatusServiceUnavailable} {
+			s.runLocked(func() { s.writeStatus = status })
+			time.Sleep(logReadDuration)
+		}
+		s.runLocked(func() {
+			require.Empty(t, s.destination)
+			require.EqualValues(t, 1, s.report.FailedCount)
+			require.LessOrEqual(t, s.report.CurrentAt, startedAt)
+		})
+	})
 }

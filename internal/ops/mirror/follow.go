@@ -43,6 +43,16 @@ func (m *mirror) prepareBuckets(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	err = m.repeatUntilSuccess(ctx, func() error {
+		result, _, err := m.Index.Query(ctx, indexquery.Query{Settings: true})
+		if err == nil {
+			m.historyStart = result.Settings.Format4UpgradedAt
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	stored, _ := m.queue.getState()
 	isEmptyByName := map[string]bool{}
 	for name := range m.Buckets {
@@ -60,7 +70,6 @@ func (m *mirror) prepareBuckets(ctx context.Context) error {
 	if err := m.registerTargets(ctx, sources, isEmptyByName); err != nil {
 		return err
 	}
-	m.queue.clock.startSteadyClock(stored.Clock) // registerTargets has read the source's clock.
 	for name, isEmpty := range isEmptyByName {
 		if isEmpty {
 			continue
@@ -69,7 +78,7 @@ func (m *mirror) prepareBuckets(ctx context.Context) error {
 			return err
 		}
 	}
-	return m.queue.updateState(func(s *state, u *update) {
+	err = m.queue.updateState(func(s *state, u *update) {
 		for name, bucket := range s.Buckets {
 			if bucket.Target != m.formatTarget(name) {
 				u.deleteCopiedKeys(name)
@@ -89,10 +98,14 @@ func (m *mirror) prepareBuckets(ctx context.Context) error {
 		m.recordBuckets(s, u, sources)
 		if s.FollowedAt == 0 {
 			s.Lineage, s.Position = sourceState.Lineage, sourceState.Witness
-			s.FollowedAt = m.queue.clock.readEarliest()
+			s.FollowedAt = m.queue.clock.markPresent()() // The scan covers the changes since sourceState.
 			s.LostVersionCount = sourceState.LostVersionCount
 		}
 	})
+	for name := range isEmptyByName {
+		_ = m.checkLineage(ctx, name) // It spares a photostore the probes. runTargetChecks repeats it.
+	}
+	return err
 }
 
 // formatTarget returns bucketState.Target for the name of a source bucket.
@@ -140,6 +153,8 @@ func (m *mirror) followLog(ctx context.Context) error {
 		switch isRestored := errors.Is(err, changelog.ErrOtherHistory); {
 		case !isRestored && errors.Is(err, changelog.ErrTruncated) && m.replayArchive(ctx, stored.Position):
 			continue
+		case isRestored && m.followNewGroup(ctx):
+			continue
 		case isRestored || errors.Is(err, changelog.ErrTruncated):
 			m.Logger.Warn("the mirror cannot continue in the log, and compares every key again", "cause", err)
 			err = m.restartAtEndOfLog(ctx, isRestored)
@@ -159,6 +174,17 @@ func (m *mirror) followLog(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// followNewGroup reports whether the source has continued its log in another Raft group, as an exact restore does.
+// It keeps the position, which the next read verifies.
+func (m *mirror) followNewGroup(ctx context.Context) bool {
+	stored, _ := m.queue.getState()
+	_, source, err := m.readBuckets(ctx)
+	if err != nil || source.Lineage != stored.Lineage || source.Witness.Group == stored.Position.Group {
+		return false
+	}
+	return m.queue.updateState(func(s *state, _ *update) { s.Position.Group = source.Witness.Group }) == nil
+}
+
 // replayArchive reports whether it has advanced from position.
 func (m *mirror) replayArchive(ctx context.Context, position model.Witness) bool {
 	if m.ReadArchive == nil {
@@ -174,8 +200,7 @@ func (m *mirror) replayArchive(ctx context.Context, position model.Witness) bool
 
 func (m *mirror) storePage(ctx context.Context, page changelog.Page, getRequestTime func() int64) error {
 	stored, _ := m.queue.getState()
-	elapsed := time.Duration(getRequestTime()-stored.FollowedAt) * time.Millisecond
-	if len(page.Entries) == 0 && elapsed.Abs() < reportInterval/2 {
+	if len(page.Entries) == 0 && getRequestTime() == stored.FollowedAt {
 		return nil
 	}
 	// The buckets are read after the page, so they include each one that it has created.
@@ -193,11 +218,9 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, getRequestT
 			}
 		}
 		earliestTimes, changesACL := map[objectName]int64{}, map[objectName]bool{}
-		mayRevokeAccess := map[objectName]bool{}
 		for _, changed := range changedKeys {
 			name := objectName{Bucket: namesByID[changed.Bucket], Key: changed.Key}
 			changesACL[name] = changesACL[name] || changed.ChangesACL
-			mayRevokeAccess[name] = mayRevokeAccess[name] || changed.MayAddPrivateVersion
 			if earliest, isKnown := earliestTimes[name]; !isKnown || changed.BatchTime < earliest {
 				earliestTimes[name] = changed.BatchTime
 			}
@@ -209,7 +232,7 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, getRequestT
 				isAdded[name] = true
 				u.addTask(laneChanges, 0, task{
 					Name: name, ChangedAfter: s.FollowedAt, OverwrittenAfter: earliestTimes[name],
-					ChangesACL: changesACL[name], MayRevokeAccess: mayRevokeAccess[name],
+					ChangesACL: changesACL[name],
 				})
 			}
 			mayHaveReturned[name] = mayHaveReturned[name] || !changed.IsPlainDelete
@@ -221,7 +244,7 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, getRequestT
 			s.LostSequence = u.counters.LastSequence
 		}
 		s.Position = page.End
-		if page.IsCurrent {
+		if page.IsCurrent && getRequestTime() != unknownTime {
 			s.FollowedAt = getRequestTime()
 		}
 	})

@@ -164,7 +164,7 @@ func (m *mirror) endAcceptedHold() error {
 		// The comparisons during the hold have skipped resetACL.
 		for name := range m.Buckets {
 			if _, isKnown := s.Buckets[name]; isKnown {
-				s.restartScan(u, name, m.queue.clock.readEarliest())
+				s.restartScan(u, name, m.queue.clock.markPresent()())
 			}
 		}
 		s.HoldReason, s.TargetRestoredAt = "", 0

@@ -16,6 +16,7 @@ import (
 )
 
 func TestAcceptanceCoversOnlyListedChanges(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		blockedCtx, resumeUploads := context.WithCancel(t.Context())
 		s := &mockSites{source: map[string]string{}, destination: map[string]string{}, changeTimes: map[string]int64{}}
@@ -56,6 +57,7 @@ func TestAcceptanceCoversOnlyListedChanges(t *testing.T) {
 }
 
 func TestRestoreIsDetectedWithoutTheSourceBucket(t *testing.T) {
+	t.Parallel()
 	for name, isDeletePending := range map[string]bool{"pending delete": true, "revived object": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -78,6 +80,7 @@ func TestRestoreIsDetectedWithoutTheSourceBucket(t *testing.T) {
 }
 
 func TestOneHoldCoversEveryBucketOfARestoredDestination(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := &mockSites{
 			destination: map[string]string{}, configureMirror: func(m *mirror) { m.Buckets["avatars"] = "avatars" },
@@ -97,6 +100,7 @@ func TestOneHoldCoversEveryBucketOfARestoredDestination(t *testing.T) {
 }
 
 func TestUploadThatOutlastsARestoreOfTheSourceIsListed(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := &mockSites{
 			source: map[string]string{}, destination: map[string]string{}, changeTimes: map[string]int64{},
@@ -121,6 +125,7 @@ func TestUploadThatOutlastsARestoreOfTheSourceIsListed(t *testing.T) {
 }
 
 func TestMissingBucketDoesNotProlongAHold(t *testing.T) {
+	t.Parallel()
 	for name, isSourceDeleted := range map[string]bool{"at both sites": true, "at the destination": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -145,6 +150,7 @@ func respondNoSuchBucket(writer http.ResponseWriter, _ *http.Request) bool {
 }
 
 func TestFullDestinationDoesNotProlongAnAcceptedHold(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
@@ -170,6 +176,7 @@ func TestFullDestinationDoesNotProlongAnAcceptedHold(t *testing.T) {
 }
 
 func TestDeleteEndsIfBothSitesLackTheBucket(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, _, stop := startMockMirror(t, 0)
 		defer stop()
@@ -183,6 +190,7 @@ func TestDeleteEndsIfBothSitesLackTheBucket(t *testing.T) {
 }
 
 func TestHeldReplacementsDoNotBlockHeldDeletesAtAFullDestination(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()

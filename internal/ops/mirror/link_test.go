@@ -40,6 +40,7 @@ func (l sharedLink) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func TestFirstCopyConvergesOverASlowLink(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const objectCount = 60
 		s := &mockSites{source: map[string]string{}, destination: map[string]string{}}
@@ -58,6 +59,7 @@ func TestFirstCopyConvergesOverASlowLink(t *testing.T) {
 }
 
 func TestRefusedBucketDoesNotStopAnother(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := &mockSites{
 			source: map[string]string{}, destination: map[string]string{},
@@ -85,6 +87,7 @@ func TestRefusedBucketDoesNotStopAnother(t *testing.T) {
 }
 
 func TestFailedPartIsRepeatedWithinItsUpload(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, _, stop := startMockMirror(t, 0)
 		defer stop()
@@ -101,7 +104,8 @@ func TestFailedPartIsRepeatedWithinItsUpload(t *testing.T) {
 				if methods = append(methods, request.Method); len(methods) == 2 {
 					writer.WriteHeader(http.StatusBadGateway)
 				}
-				fmt.Fprint(writer, "<Result><UploadId>1</UploadId></Result>")
+				s.destination["video"] = "content"
+				writeMultipartResponse(writer, request)
 				return true
 			}
 		})
@@ -112,6 +116,7 @@ func TestFailedPartIsRepeatedWithinItsUpload(t *testing.T) {
 }
 
 func TestMissingBucketReceivesNoFurtherBody(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := &mockSites{
 			source: map[string]string{}, destination: map[string]string{},
@@ -141,6 +146,7 @@ func TestMissingBucketReceivesNoFurtherBody(t *testing.T) {
 }
 
 func TestTransferLimitRecoversFromTimeouts(t *testing.T) {
+	t.Parallel()
 	const transferCount = 4000
 	for name, test := range map[string]struct {
 		latency   time.Duration
@@ -177,6 +183,7 @@ func TestTransferLimitRecoversFromTimeouts(t *testing.T) {
 }
 
 func TestObjectAboveThePutLimitIsCopiedInParts(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := &mockSites{source: map[string]string{"video": "content"}, destination: map[string]string{}}
 		s.configureMirror = func(m *mirror) {
@@ -208,7 +215,6 @@ type multipartTransport struct {
 
 func (m *multipartTransport) RoundTrip(request *http.Request) (_ *http.Response, err error) {
 	query, writer := request.URL.Query(), httptest.NewRecorder()
-	writer.Header().Set("X-Amz-Request-Id", "1")
 	switch {
 	case query.Has("uploads"):
 	case query.Has("partNumber"):
@@ -226,6 +232,15 @@ func (m *multipartTransport) RoundTrip(request *http.Request) (_ *http.Response,
 		}
 		return response, err
 	}
-	fmt.Fprint(writer, "<Result><UploadId>1</UploadId></Result>")
+	writeMultipartResponse(writer, request)
 	return writer.Result(), err
+}
+
+func writeMultipartResponse(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("ETag", `"part"`)
+	if request.URL.Query().Has("uploads") {
+		fmt.Fprint(writer, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+	} else {
+		fmt.Fprint(writer, "<CompleteMultipartUploadResult/>")
+	}
 }

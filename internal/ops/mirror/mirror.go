@@ -92,8 +92,8 @@ type mirror struct {
 	transfers   transferLimiter
 	// inheritedSequence is the sequence number of the last task that an earlier process has added.
 	inheritedSequence uint64
-	// reportedErasedUntil is state.ErasedUntil at the last successful commitReport, or at the start.
-	reportedErasedUntil atomic.Int64
+	// historyStart is model.Settings.Format4UpgradedAt.
+	historyStart int64
 	// probes lets all workers wait for one probe of an unreachable store.
 	probes singleflight.Group
 	// refusedBuckets has each source bucket whose destination has refused its last listing.
@@ -131,7 +131,6 @@ func (m *mirror) run(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, m.queue.database.Close()) }()
 	m.queue.laneDelays[laneDeletions] = m.DeleteDelay
 	m.inheritedSequence = m.queue.counters.LastSequence
-	m.reportedErasedUntil.Store(m.queue.state.ErasedUntil)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		if err := m.prepareBuckets(groupCtx); err != nil {

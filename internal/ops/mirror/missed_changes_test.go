@@ -1,91 +1,76 @@
 package mirror
 
 import (
-	"crypto/md5"
-	"errors"
-	"fmt"
 	"net/http"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
-	"photostore/test/knownbug"
 )
 
-func TestKnownBugMaintenancePageWithARequestIDCountsAsSuccess(t *testing.T) {
-	sendUpload := func(requestID string) error {
-		d := startHandlerDestination(t, func(writer http.ResponseWriter, _ *http.Request) {
-			writer.Header().Set(requestIDHeader, requestID)
-			fmt.Fprint(writer, "<html><body>Back soon</body></html>")
-		})
-		return d.sendPut(t.Context(), location{"photos", "photo"}, http.Header{},
-			strings.NewReader("hello"), &model.Object{Size: 5})
-	}
-	require.ErrorIs(t, sendUpload(""), errUnconfirmedResponse)
-	var violation error
-	if sendUpload("1") == nil {
-		violation = errors.New("an HTML page without an ETag has confirmed the upload")
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-// checkGapRemovesHiddenGrant compares an object that became private in a gap of the log. Its copy is in a bucket that
-// has disabled ACLs since, so only an upload removes the public grant. history is nil before format 4.
-func checkGapRemovesHiddenGrant(t *testing.T, history *model.AttributeHistory) error {
-	violation := errors.New("the comparison has not uploaded the object, so its copy keeps the hidden grant")
+// The object became private in a gap of the log, before format 4 recorded such changes. Its copy is in a bucket that
+// has disabled ACLs since, so only an upload removes the public grant.
+func TestGapBeforeFormat4RemovesAHiddenGrantOnce(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
-		defer stop()
 		s.changeAndWait("photo", "content")
-		if history != nil {
-			history.ChangedAt = time.Now().UnixMilli()
-		}
-		s.runLocked(func() {
-			s.editResolution = func(resolution *metaclient.Resolution) { resolution.Object.History = history }
-			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
-				if isUpload(request) {
-					violation = nil
-				} else if request.Method == http.MethodPut {
-					writer.WriteHeader(http.StatusBadRequest)
-				}
-				return request.URL.Query().Has("acl")
+		stop()
+		copiedAt, uploadCount := time.Now(), 0
+		time.Sleep(time.Hour)
+		s.changeSource("other", "")
+		s.logStart, s.settings.Format4UpgradedAt = model.LogIndex(len(s.log)), time.Now().UnixMilli()
+		s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+			if isUpload(request) {
+				copiedAt, uploadCount = time.Now(), uploadCount+1
+			} else if request.Method == http.MethodPut {
+				writer.WriteHeader(http.StatusBadRequest)
 			}
-		})
-		require.NoError(t, m.restartAtEndOfLog(t.Context(), false))
-		time.Sleep(maxClockSkew + time.Minute)
-	})
-	return violation
-}
-
-func TestKnownBugGapBeforeFormat4KeepsAHiddenGrant(t *testing.T) {
-	require.NoError(t, checkGapRemovesHiddenGrant(t, &model.AttributeHistory{}))
-	knownbug.ExpectFailure(t, checkGapRemovesHiddenGrant(t, nil))
-}
-
-func TestDestinationWithoutRequestIDsGetsEveryChange(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, _, stop := startMockMirror(t, 0)
-		defer stop()
-		for _, content := range []string{"content", "changed", ""} {
-			s.runLocked(func() {
-				s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
-					writer.Header().Del(requestIDHeader)
-					if isUpload(request) {
-						writer.Header().Set("ETag", fmt.Sprintf(`"%x"`, md5.Sum([]byte(content))))
-					}
-					return false
-				}
-			})
-			s.changeAndWait("photo", content)
-			s.runLocked(func() {
-				require.Equal(t, s.source, s.destination)
-				require.Zero(t, s.report.FailedCount)
-			})
+			writer.Header().Set("Last-Modified", copiedAt.UTC().Format(http.TimeFormat))
+			return request.URL.Query().Has("acl")
 		}
+		time.Sleep(time.Hour)
+		m, stop = s.startMirror(t, m.Directory, 0)
+		defer stop()
+		time.Sleep(2 * logReadDuration)
+		s.runLocked(func() { require.Equal(t, 1, uploadCount) })
+		require.NoError(t, m.queue.updateState(func(edited *state, u *update) { edited.restartScan(u, "photos", 0) }))
+		time.Sleep(time.Minute)
+		s.runLocked(func() { require.Equal(t, 1, uploadCount) })
 	})
+}
+
+func TestOnlyARestoreWithALossStartsAHold(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		editSource    func(s *mockSites)
+		expectsHold   bool
+		expectedScans int
+	}{
+		"exact, with the log":    {func(*mockSites) {}, false, 1},
+		"exact, without the log": {func(s *mockSites) { s.logStart = model.LogIndex(len(s.log)) }, false, 2},
+		"new lineage":            {func(s *mockSites) { s.sourceLineage++ }, true, 2},
+		"shorter log":            {func(s *mockSites) { s.log = nil }, true, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, m, stop := startMockMirror(t, 0)
+				s.changeAndWait("photo", "first")
+				stop()
+				s.changeSource("photo", "second")
+				s.sourceGroup++
+				test.editSource(s)
+				m, stop = s.startMirror(t, m.Directory, 0)
+				defer stop()
+				time.Sleep(3 * logReadDuration)
+				stored, _ := m.queue.getState()
+				require.Equal(t, test.expectsHold, stored.HoldReason != "")
+				require.Equal(t, test.expectedScans, stored.Buckets["photos"].Scan.Number)
+				s.runLocked(func() { require.Equal(t, test.expectsHold, s.destination["photo"] == "first") })
+			})
+		})
+	}
 }

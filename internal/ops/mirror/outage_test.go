@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,13 +57,21 @@ type mockSites struct {
 	editResolution func(*metaclient.Resolution)
 	// interceptRequest, unless nil, runs under mutex and reports whether it has written the response.
 	interceptRequest func(http.ResponseWriter, *http.Request) bool
-	// sourceTime, unless zero, is the reading of the source's clock.
-	sourceTime int64
+	// clockOffset is the cluster time minus the host's time.
+	clockOffset time.Duration
+	clock       model.ClusterClock
 	// configureMirror, unless nil, runs before each start.
 	configureMirror       func(*mirror)
 	lostVersionCount      int64
 	isSourceBucketDeleted bool
 	sourceLineage         model.Lineage
+	// sourceGroup is the source's Raft group, whose log starts after logStart.
+	sourceGroup uint64
+	logStart    model.LogIndex
+	versions    map[string]model.VersionID
+	settings    model.Settings
+	// normalizeKey, unless nil, gives the key that the destination uses. It also makes the mirror run its probes.
+	normalizeKey func(string) string
 }
 
 func (s *mockSites) runLocked(action func()) {
@@ -85,6 +94,10 @@ func (s *mockSites) changeSource(key, content string) {
 	}
 	s.changeTimes[key] = time.Now().UnixMilli()
 	s.appendCommand(command)
+	if s.versions == nil {
+		s.versions = map[string]model.VersionID{}
+	}
+	s.versions[key] = model.VersionID(len(s.log))
 }
 
 // appendCommand needs mutex.
@@ -96,8 +109,8 @@ func (s *mockSites) appendCommand(command indexcmd.Command) {
 func (s *mockSites) Resolve(_ context.Context, _, _, key string, _ model.VersionID) (metaclient.Resolution, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	resolution := metaclient.Resolution{Bucket: mockSourceBucket, State: &indexquery.State{Format: model.Format3}}
-	resolution.State.Witness.Index = model.LogIndex(len(s.log))
+	resolution := metaclient.Resolution{Bucket: mockSourceBucket, State: &indexquery.State{Format: model.NewestFormat}}
+	resolution.State.Witness = model.Witness{Group: s.sourceGroup, Index: model.LogIndex(len(s.log))}
 	resolution.State.LostVersionCount, resolution.State.Lineage = s.lostVersionCount, s.sourceLineage
 	if s.isSourceBucketDeleted {
 		resolution.Bucket = nil
@@ -105,6 +118,7 @@ func (s *mockSites) Resolve(_ context.Context, _, _, key string, _ model.Version
 	if content, exists := s.source[key]; exists {
 		resolution.Object = &model.Object{
 			Key: content, Size: int64(len(content)), MD5: md5.Sum([]byte(content)), ModifiedAt: s.changeTimes[key],
+			Version: s.versions[key],
 		}
 		if s.editResolution != nil {
 			s.editResolution(&resolution)
@@ -123,27 +137,32 @@ func (s *mockSites) Query(context.Context, indexquery.Query) (indexquery.QueryRe
 	defer s.mutex.Unlock()
 	page := &indexquery.ObjectPage{}
 	for _, key := range slices.Sorted(maps.Keys(s.source)) {
-		page.Objects = append(page.Objects, indexquery.ListedObject{Key: key, ModifiedAt: s.changeTimes[key]})
+		page.Objects = append(page.Objects,
+			indexquery.ListedObject{Key: key, ModifiedAt: s.changeTimes[key], Version: s.versions[key]})
 	}
-	return indexquery.QueryResult{Objects: page, Restores: new(s.restores)}, indexquery.State{}, nil
+	return indexquery.QueryResult{
+		Objects: page, Restores: new(s.restores), Settings: new(s.settings), LastID: uint64(len(s.log)),
+		Clock: &model.ClusterClock{Time: s.readSourceTime(), ClockResets: s.clock.ClockResets},
+	}, indexquery.State{}, nil
 }
 
 func (s *mockSites) Commit(_ context.Context, command indexcmd.Command) (indexcmd.CommandResult, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	report := command.UpdateMirror.Report
-	if command.UpdateMirror.RepeatsErasure {
-		report.ErasedUntil = min(report.ErasedUntil, s.report.ErasedUntil)
-	}
-	s.report = report
-	return indexcmd.CommandResult{ModifiedAt: s.sourceTime}, nil
+	s.report = command.UpdateMirror.Report.ApplyClockResets(s.clock.ClockResets)
+	return indexcmd.CommandResult{}, nil
 }
 
 func (s *mockSites) ReadAfter(ctx context.Context, position model.Witness) (changelog.Page, error) {
 	err := wait.Sleep(ctx, cmp.Or(s.logReadInterval, logReadDuration))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	end := model.Witness{Index: model.LogIndex(len(s.log))}
+	end := model.Witness{Group: s.sourceGroup, Index: model.LogIndex(len(s.log))}
+	if position.Group != end.Group || position.Index > end.Index {
+		return changelog.Page{}, changelog.ErrOtherHistory
+	} else if position.Index < s.logStart {
+		return changelog.Page{}, changelog.ErrTruncated
+	}
 	return changelog.Page{Entries: s.log[position.Index:], End: end, IsCurrent: true}, err
 }
 
@@ -158,21 +177,29 @@ func (s *mockSites) RoundTrip(request *http.Request) (_ *http.Response, err erro
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	response := httptest.NewRecorder()
-	response.Header().Set("X-Amz-Request-Id", "1")
 	key, isObject := strings.CutPrefix(request.URL.Path, "/photos/")
+	if s.normalizeKey != nil {
+		key = s.normalizeKey(key)
+	}
 	content, exists := s.destination[key]
+	query := request.URL.Query()
 	switch {
 	case s.isUnreachable, s.failsObjectRequests && isObject:
 		return nil, errors.New("connection refused")
 	case s.interceptRequest != nil && s.interceptRequest(response, request):
+		if request.Method == http.MethodGet && query.Has("acl") && response.Body.Len() == 0 {
+			fmt.Fprint(response, "<AccessControlPolicy/>")
+		}
 	case !isObject && request.Method == http.MethodPut:
 		s.destination = map[string]string{}
 	case s.destination == nil:
 		response.WriteHeader(http.StatusNotFound)
 		fmt.Fprint(response, "<Error><Code>NoSuchBucket</Code></Error>")
+	case query.Has("publicAccessBlock"):
+		response.WriteHeader(http.StatusNotFound)
 	case !isObject:
-		fmt.Fprint(response, "<ListBucketResult/>")
-	case request.Method == http.MethodGet && request.URL.Query().Get("x-id") == "GetObject":
+		s.writeListing(response, query.Get("prefix"))
+	case request.Method == http.MethodGet && (len(query) == 0 || query.Get("x-id") == "GetObject"):
 		if !exists {
 			response.WriteHeader(http.StatusNotFound)
 			content = "<Error><Code>NoSuchKey</Code></Error>"
@@ -185,14 +212,34 @@ func (s *mockSites) RoundTrip(request *http.Request) (_ *http.Response, err erro
 	case request.Method == http.MethodHead:
 		response.Header().Set("ETag", fmt.Sprintf(`"%x"`, md5.Sum([]byte(content))))
 		response.Header().Set("Content-Type", model.DefaultContentType)
+		response.Header().Set("Content-Length", fmt.Sprint(len(content)))
 	case s.writeStatus != 0:
 		response.WriteHeader(s.writeStatus)
 	case request.Method == http.MethodPut:
 		s.destination[key] = string(body)
+		response.Header().Set("ETag", fmt.Sprintf(`"%x"`, md5.Sum(body)))
 	default:
 		delete(s.destination, key)
 	}
 	return response.Result(), err
+}
+
+// writeListing omits every key unless the request has a prefix. Like a file system, it resolves the directories of
+// prefix, and repeats them as they were given.
+func (s *mockSites) writeListing(writer io.Writer, prefix string) {
+	directory := prefix[:strings.LastIndex(prefix, "/")+1]
+	storedDirectory := directory
+	if s.normalizeKey != nil && directory != "" {
+		storedDirectory = strings.TrimSuffix(s.normalizeKey(directory+"x"), "x")
+	}
+	fmt.Fprint(writer, "<ListBucketResult><EncodingType>url</EncodingType>")
+	for _, key := range slices.Sorted(maps.Keys(s.destination)) {
+		if name, isInside := strings.CutPrefix(key, storedDirectory); isInside && prefix != "" &&
+			strings.HasPrefix(directory+name, prefix) {
+			fmt.Fprintf(writer, "<Contents><Key>%s</Key></Contents>", url.QueryEscape(directory+name))
+		}
+	}
+	fmt.Fprint(writer, "</ListBucketResult>")
 }
 
 // startMockMirror runs a mirror in the caller's synctest bubble until stop is called.
@@ -214,6 +261,14 @@ func (s *mockSites) startMirror(t *testing.T, directory string, deleteDelay time
 	if s.configureMirror != nil {
 		s.configureMirror(m)
 	}
+	if s.normalizeKey == nil {
+		m.destination.probeCache.results = map[bucketProbe]bool{}
+		for _, bucket := range m.Buckets {
+			for _, probe := range append(listKeyProbes("X"), nestingProbes...) {
+				m.destination.probeCache.results[bucketProbe{bucket, probe}] = true
+			}
+		}
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { assert.NoError(t, m.run(ctx)) })
@@ -233,6 +288,7 @@ func countTasks(m *mirror) (total int) {
 }
 
 func TestMirrorConvergesAfterALongOutage(t *testing.T) {
+	t.Parallel()
 	for name, outage := range map[string]struct {
 		hourCount int
 		begin     func(*mockSites)
@@ -243,6 +299,7 @@ func TestMirrorConvergesAfterALongOutage(t *testing.T) {
 		"over quota":  {2, func(s *mockSites) { s.writeStatus = http.StatusForbidden }},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			synctest.Test(t, func(t *testing.T) { testOutage(t, outage.hourCount, outage.begin) })
 		})
 	}
@@ -284,6 +341,7 @@ func readQueueFiles(t *testing.T, m *mirror) string {
 }
 
 func TestErasureWaitsForADelayedDelete(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const key = "Qz7kX2wVb9Lm4RtY"
 		s, m, stop := startMockMirror(t, time.Hour)

@@ -77,8 +77,7 @@ func (n objectName) encodeRowKey(kind byte) []byte {
 // task asks for one key to be made equal. Its row's key is its lane, its due time and a sequence number.
 type task struct {
 	Name objectName `cbor:"1,keyasint"`
-	// ChangedAfter is zero unless the task is for a change in the log, or sets failedKey.ChangedAfter.
-	// It is in milliseconds since the Unix epoch.
+	// ChangedAfter, a time of the source, precedes the oldest change of a task in laneChanges or laneRetries.
 	ChangedAfter int64 `cbor:"2,keyasint,omitempty"`
 	FailureCount int   `cbor:"3,keyasint,omitempty"`
 	// IfAbsent means that there is nothing to do if the source has the key.
@@ -94,8 +93,8 @@ type task struct {
 	OverwrittenAfter int64 `cbor:"9,keyasint,omitempty"`
 	// ChangesACL means that the task is for a command that sets an ACL.
 	ChangesACL bool `cbor:"10,keyasint,omitempty"`
-	// MayRevokeAccess means that the task may be for a private version that has replaced a public one.
-	MayRevokeAccess bool `cbor:"11,keyasint,omitempty"`
+	// CountsInLag means that an attempt has met a full or overloaded destination, so the lag covers the retry.
+	CountsInLag bool `cbor:"620,keyasint,omitempty"`
 }
 
 // storedTask is a task that the queue has handed out.
@@ -123,7 +122,7 @@ type queue struct {
 	chain    *pebblecheck.Chain
 	eraser   *pebblewipe.Eraser
 	wakeups  [laneCount]chan struct{}
-	clock    boundedClock
+	clock    clock
 	// laneDelays is added to the times of each lane's tasks.
 	laneDelays [laneCount]time.Duration
 
@@ -154,7 +153,7 @@ func openQueue(directory string, logger *slog.Logger) (*queue, error) {
 		q.floors[selected], q.cursors[selected] = encodeTaskKey(selected, 0, 0), encodeTaskKey(selected, 0, 0)
 	}
 	err = errors.Join(q.readRow([]byte{rowState}, &q.state), q.readRow([]byte{rowCounters}, &q.counters))
-	if err == nil {
+	if q.clock.startSteadyClock(q.state.Clock); err == nil {
 		q.counters.deletionCount, err = q.countDeletions()
 	}
 	if err == nil {
@@ -227,7 +226,7 @@ func (u *update) addTaskAt(selected lane, earliest int64, added task) {
 	u.counters.LastSequence++
 	u.counters.TaskCounts[selected]++
 	if selected == laneRetries {
-		u.countRetries(added.Name, 1, added.ChangedAfter)
+		u.countRetries(&added, 1)
 	}
 	u.setRow(encodeTaskKey(selected, dueAt, u.counters.LastSequence), &added)
 	wait.Notify(u.queue.wakeups[selected])
@@ -236,7 +235,7 @@ func (u *update) addTaskAt(selected lane, earliest int64, added task) {
 func (u *update) removeTask(removed storedTask) {
 	u.counters.TaskCounts[removed.lane]--
 	if removed.lane == laneRetries {
-		u.countRetries(removed.Name, -1, 0)
+		u.countRetries(&removed.task, -1)
 	}
 	u.deleteRow(removed.rowKey)
 }
@@ -255,7 +254,7 @@ func (q *queue) updateState(edit func(*state, *update)) error {
 	edited := q.state
 	edited.Buckets = map[string]bucketState{}
 	maps.Copy(edited.Buckets, q.state.Buckets)
-	q.recordClocks(&edited)
+	q.clock.saveSteadyTime(&edited.Clock)
 	err := q.commitUpdate(pebble.Sync, func(u *update) {
 		edit(&edited, u)
 		u.setRow([]byte{rowState}, &edited)
@@ -323,6 +322,9 @@ func (q *queue) findLastTask(selected lane, end []byte) (rowKey []byte, err erro
 }
 
 func (q *queue) readDueTasks(selected lane, start []byte, maxCount int) (tasks []storedTask, err error) {
+	if q.counters.TaskCounts[selected] == 0 {
+		return nil, nil
+	}
 	startTime, _ := decodeTaskKey(start)
 	now := time.Now().UnixMilli()
 	if selected == laneDeletions {

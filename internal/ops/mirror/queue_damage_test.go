@@ -12,6 +12,7 @@ import (
 )
 
 func TestQueueWithoutOlderWriteAheadLogIsRefused(t *testing.T) {
+	t.Parallel()
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	q, err := openQueue(directory, logger)
 	require.NoError(t, err)

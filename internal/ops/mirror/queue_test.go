@@ -18,6 +18,7 @@ func takeKeys(t *testing.T, q *queue, selected lane, maxCount int) (keys []strin
 }
 
 func TestQueueHandsOutATaskOnceAndKeepsItUntilItIsRemoved(t *testing.T) {
+	t.Parallel()
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	q, err := openQueue(directory, logger)
 	require.NoError(t, err)

@@ -70,18 +70,27 @@ func (m *mirror) registerTargets(
 
 // commitReport returns a configurationError if the source refuses the mirror's name or buckets.
 func (m *mirror) commitReport(ctx context.Context, report model.MirrorReport) error {
-	result, err := m.Index.Commit(ctx, indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{
-		Report: report, UsesSourceClock: m.queue.clock.hasSourceTime(),
-		RepeatsErasure: report.ErasedUntil <= m.reportedErasedUntil.Load(),
-	}})
+	result, err := m.Index.Commit(ctx,
+		indexcmd.Command{UpdateMirror: &indexcmd.UpdateMirror{Report: report, UsesSourceClock: true}})
 	if err == nil {
-		m.reportedErasedUntil.Store(report.ErasedUntil)
+		return m.readSourceClock(ctx, result.ModifiedAt)
 	}
-	m.queue.clock.recordSourceTime(result.ModifiedAt)
 	if code := model.CodeOf(err); code == model.CodeInvalidRequest || code == model.CodeInvalidArgument {
 		return configurationError{err}
 	}
 	return err
+}
+
+// readSourceClock takes the time in the result of a report, which only a source of model.Format4 gives.
+func (m *mirror) readSourceClock(ctx context.Context, reportTime int64) error {
+	if reportTime != 0 {
+		return m.queue.recordSourceClock(&model.ClusterClock{Time: reportTime})
+	}
+	result, _, err := m.Index.Query(ctx, indexquery.Query{Clock: true})
+	if err != nil {
+		return err
+	}
+	return m.queue.recordSourceClock(result.Clock)
 }
 
 func (m *mirror) buildReport() (model.MirrorReport, error) {
@@ -91,6 +100,9 @@ func (m *mirror) buildReport() (model.MirrorReport, error) {
 		oldestChange = min(oldestChange, stored.ScanCoversAfter)
 	}
 	if counts.failures.overloadedKeyCount > 0 {
+		if counts.failures.oldestChange > stored.FollowedAt { // It is from before a reset of the cluster time.
+			counts.failures.oldestChange -= stored.Clock.StepSize
+		}
 		oldestChange = min(oldestChange, counts.failures.oldestChange)
 	}
 	taskCounts := counts.TaskCounts
@@ -99,7 +111,7 @@ func (m *mirror) buildReport() (model.MirrorReport, error) {
 		PendingCount: taskCounts[laneChanges], FailedCount: m.queue.countFailedKeys(),
 		DelayedCount: counts.deletionCount, HeldCount: taskCounts[laneHeld], HoldReason: stored.HoldReason,
 		IsScanning: isComparing, ErasedUntil: stored.ErasedUntil,
-		RecheckCount: taskCounts[laneRechecks],
+		RecheckCount: taskCounts[laneRechecks], ClockResetIndex: stored.Clock.ResetIndex,
 	}
 	for name, targetName := range m.Buckets {
 		report.Buckets = append(report.Buckets, name+"="+targetName)

@@ -11,15 +11,10 @@ import (
 	"strconv"
 	"strings"
 
-	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/smithy-go/middleware"
 
 	"photostore/internal/cluster/model"
 )
-
-// requestIDHeader marks a response of an S3 store. Some stores omit it, and so does a proxy's maintenance page,
-// so a successful response without it needs other evidence.
-const requestIDHeader = "X-Amz-Request-Id"
 
 var errUnconfirmedResponse = errors.New("a successful response does not come from an S3 store, " +
 	"and may be a proxy's maintenance page")
@@ -28,20 +23,15 @@ var errUnconfirmedResponse = errors.New("a successful response does not come fro
 // other document as an empty result.
 var rootPrefixes = map[string]string{
 	"ListObjectsV2": "List", "GetBucketVersioning": "Versioning", "GetPublicAccessBlock": "PublicAccessBlock",
-	"GetObjectAcl": "AccessControl", "GetObjectTagging": "Tagging",
+	"GetObjectAcl": "AccessControl", "GetObjectTagging": "Tagging", "CopyObject": "CopyObject",
 	"CreateMultipartUpload": "InitiateMultipartUpload", "CompleteMultipartUpload": "CompleteMultipartUpload",
 }
 
-func hasRequestID(metadata middleware.Metadata) bool {
-	requestID, _ := awsmiddleware.GetRequestIDMetadata(metadata)
-	return requestID != ""
-}
-
-// checkResponse fails for a successful response without requestIDHeader that lacks the ETag or the document of
-// its operation. It may replace response.Body.
+// checkResponse fails for a successful response that lacks the ETag or the document of its operation. No header
+// proves its origin, because a proxy can add any. It may replace response.Body.
 func checkResponse(request *http.Request, response *http.Response) error {
 	const maxPrologSize = 64 << 10
-	if response.StatusCode >= http.StatusMultipleChoices || response.Header.Get(requestIDHeader) != "" {
+	if response.StatusCode >= http.StatusMultipleChoices {
 		return nil
 	}
 	var prolog bytes.Buffer
@@ -50,9 +40,9 @@ func checkResponse(request *http.Request, response *http.Response) error {
 	switch operation := middleware.GetOperationName(request.Context()); {
 	case rootPrefixes[operation] != "":
 		isValid = strings.HasPrefix(readRootName(body), rootPrefixes[operation])
-	case operation == "HeadObject", operation == "UploadPart", operation == "PutObject":
+	case operation == "HeadObject", operation == "UploadPart":
 		isValid = response.Header.Get("ETag") != ""
-	case operation == "PutBucketVersioning":
+	case operation == "PutBucketVersioning", operation == "PutObjectAcl":
 		size, err := io.Copy(io.Discard, body)
 		isValid = size == 0 && err == nil
 	default:
@@ -85,7 +75,7 @@ func (d *destination) confirmUpload(
 ) error {
 	header := response.Header
 	getETag := func(header http.Header) string { return strings.Trim(header.Get("ETag"), `W/"`) }
-	if header.Get(requestIDHeader) != "" || getETag(header) == object.FormatETag() {
+	if getETag(header) == object.FormatETag() {
 		return nil
 	}
 	if bodySize, _ := io.CopyN(io.Discard, response.Body, 1); bodySize > 0 || getETag(header) == "" {
@@ -96,16 +86,8 @@ func (d *destination) confirmUpload(
 	if getETag(stored) != getETag(header) || size != "" && size != strconv.FormatInt(object.Size, 10) {
 		return newUnconfirmedError("PutObject", err)
 	}
-	return nil
-}
-
-// confirmUpdate reads back what updateObject has set. The destination's settings may hide a public ACL.
-func (d *destination) confirmUpdate(
-	ctx context.Context, target location, object *model.Object, updated difference,
-) error {
-	found, _, err := d.compareAttributes(ctx, target, object)
-	if err != nil || updated.inTags && found.inTags || updated.inACL && found.inACL && !object.Attributes.IsPublic {
-		return newUnconfirmedError("PutObjectAcl or PutObjectTagging", err)
+	if object.Size == 0 { // An empty page gives the same answers.
+		return d.requireListedKey(ctx, target)
 	}
 	return nil
 }

@@ -2,7 +2,12 @@ package mirror
 
 import (
 	"context"
+	"net/http"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexquery"
@@ -57,7 +62,16 @@ func (m *mirror) listScanPage(ctx context.Context, name string, cursor scanCurso
 	if cursor.Phase == phaseSource {
 		return m.listSourceKeys(ctx, name, cursor.After)
 	}
-	page, err := m.destination.listKeys(ctx, m.Buckets[name], cursor.After, model.MaxListCount)
+	input := &s3.ListObjectsV2Input{Bucket: new(m.Buckets[name])}
+	if cursor.HasToken && cursor.After != "" {
+		input.ContinuationToken = &cursor.After
+	}
+	page, err := m.destination.listKeys(ctx, input)
+	if input.ContinuationToken = nil; getStatus(err) == http.StatusBadRequest { // The token may have expired.
+		page, err = m.destination.listKeys(ctx, input)
+	}
+	page.keys = slices.DeleteFunc(page.keys,
+		func(key string) bool { return strings.Contains(key, m.destination.probePrefix) })
 	if getErrorCode(err) == string(model.CodeNoSuchBucket) && m.canSkipMissingTarget(ctx, name) {
 		return keyPage{}, nil
 	}
@@ -76,15 +90,13 @@ func (m *mirror) canSkipMissingTarget(ctx context.Context, name string) bool {
 
 func (m *mirror) scanPage(name string, cursor scanCursor, page keyPage) error {
 	next := cursor
-	next.After = page.nextKey
+	next.After, next.HasToken = page.nextKey, cursor.Phase == phaseDestination
 	if cursor.Phase == phaseSource {
 		next.ListedCount += int64(len(page.keys))
 	}
 	switch {
 	case page.nextKey != "":
-	case cursor.Phase == phaseSource && cursor.OnlyRecordsKeys:
-		next.Phase = phaseCopiedKeys // A rollback to release 0.3.0 leaves the rows of the keys that it deletes.
-	case cursor.Phase == phaseSource && !cursor.IsFirstCopy:
+	case cursor.Phase == phaseSource && !cursor.IsFirstCopy && !cursor.OnlyRecordsKeys:
 		next.Phase = phaseDestination
 	case cursor.Phase == phaseDestination:
 		next.Phase = phaseCopiedKeys

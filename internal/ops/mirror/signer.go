@@ -15,13 +15,14 @@ import (
 // each run of Unicode whitespace in a header value is one U+0020. The values that are sent stay the same.
 type reducedWhitespaceKey struct{}
 
-// requestSigner is the SDK's signer with support for reducedWhitespaceKey.
+// requestSigner is the SDK's signer with support for reducedWhitespaceKey and numberAttempt.
 type requestSigner struct{ signer *v4.Signer }
 
 func (s requestSigner) SignHTTP(
 	ctx context.Context, credentials aws.Credentials, request *http.Request, payloadHash, service, region string,
 	signingTime time.Time, options ...func(*v4.SignerOptions),
 ) error {
+	numberAttempt(ctx, request)
 	if ctx.Value(reducedWhitespaceKey{}) != nil {
 		defer maps.Copy(request.Header, reduceHeaderWhitespace(request.Header))
 	}

@@ -40,6 +40,9 @@ type state struct {
 	Clock         clockState `cbor:"16,keyasint,omitzero"`
 	// ScanACLChangedAfter precedes every change of an ACL that a running scan, or the one after a hold, must find.
 	ScanACLChangedAfter int64 `cbor:"17,keyasint,omitempty"`
+	// FirstNewVersion is the first version ID that the source has assigned after TargetRestoredAt. Release 0.4.0
+	// does not store it.
+	FirstNewVersion model.VersionID `cbor:"620,keyasint,omitempty"`
 }
 
 type bucketState struct {
@@ -78,6 +81,8 @@ type scanCursor struct {
 	IsFirstCopy bool `cbor:"5,keyasint,omitempty"`
 	// OnlyRecordsKeys means that the scan compares nothing, and only updates the rows of kind rowCopied.
 	OnlyRecordsKeys bool `cbor:"6,keyasint,omitempty"`
+	// HasToken means that After is a continuation token of the destination. Release 0.4.0 stores a key.
+	HasToken bool `cbor:"620,keyasint,omitempty"`
 }
 
 // restartScan begins the scan of a bucket whose changes after a time may be missing at the destination.
@@ -119,6 +124,11 @@ func (s *state) hasUnfinishedScan(counts counters) bool {
 func (s *state) isScanning() bool {
 	return slices.ContainsFunc(s.listBucketNames(),
 		func(name string) bool { return s.Buckets[name].Scan.Phase != phaseDone })
+}
+
+// precedesTargetRestore reports whether a client of the restored destination can have deleted the copy of object.
+func (s *state) precedesTargetRestore(object *model.Object) bool {
+	return s.TargetRestoredAt != 0 && (s.FirstNewVersion == 0 || object.GetFirstVersion() < s.FirstNewVersion)
 }
 
 // followsHistory reports whether source belongs to the log that the mirror follows.

@@ -18,6 +18,7 @@ func (s *mockSites) changeAndWait(key, content string) {
 }
 
 func TestDeleteAfterAStopGetsItsOwnDelay(t *testing.T) {
+	t.Parallel()
 	for name, isUploadMirrored := range map[string]bool{"upload mirrored": true, "upload unread": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -43,6 +44,7 @@ func TestDeleteAfterAStopGetsItsOwnDelay(t *testing.T) {
 }
 
 func TestDelayedCountIsTheNumberOfDeletedKeys(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 24*time.Hour)
 		for range 3 {
@@ -59,6 +61,7 @@ func TestDelayedCountIsTheNumberOfDeletedKeys(t *testing.T) {
 }
 
 func TestErasureWaitsForADeleteWhoseDelayRestarts(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, _, stop := startMockMirror(t, time.Hour)
 		defer stop()
@@ -80,6 +83,7 @@ func TestErasureWaitsForADeleteWhoseDelayRestarts(t *testing.T) {
 }
 
 func TestLagCoversObjectsThatTheScanHasNotCopied(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := &mockSites{source: map[string]string{"photo": "content"}, writeStatus: http.StatusServiceUnavailable}
 		writtenAt := time.Now().UnixMilli()
@@ -99,6 +103,7 @@ func TestLagCoversObjectsThatTheScanHasNotCopied(t *testing.T) {
 }
 
 func TestLostDestinationIsFilledAgain(t *testing.T) {
+	t.Parallel()
 	for name, destination := range map[string]map[string]string{"removed": nil, "emptied": {}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -117,6 +122,7 @@ func TestLostDestinationIsFilledAgain(t *testing.T) {
 }
 
 func TestHeldFileListsTheDeleteOfAHeldKey(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
@@ -134,6 +140,7 @@ func TestHeldFileListsTheDeleteOfAHeldKey(t *testing.T) {
 }
 
 func TestReportCountsRechecksUntilALateWriteIsImpossible(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, _, stop := startMockMirror(t, 0)
 		defer stop()
@@ -154,6 +161,7 @@ func TestReportCountsRechecksUntilALateWriteIsImpossible(t *testing.T) {
 }
 
 func TestSecondHoldListsTheChangesThatAreStillHeld(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
@@ -170,6 +178,7 @@ func TestSecondHoldListsTheChangesThatAreStillHeld(t *testing.T) {
 }
 
 func TestReportedErrorNamesNoKey(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
@@ -184,6 +193,7 @@ func TestReportedErrorNamesNoKey(t *testing.T) {
 }
 
 func TestRepeatedDeleteDoesNotPostponeItself(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, _, stop := startMockMirror(t, time.Hour)
 		defer stop()
@@ -196,6 +206,7 @@ func TestRepeatedDeleteDoesNotPostponeItself(t *testing.T) {
 }
 
 func TestEmptiedDestinationIsNoticedWhileItsFirstKeyChanges(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		s.changeSource("index", "first")
@@ -211,6 +222,7 @@ func TestEmptiedDestinationIsNoticedWhileItsFirstKeyChanges(t *testing.T) {
 }
 
 func TestErasureWaitsForTheDelayOfALateWrite(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, logReadDuration)
 		s.runLocked(func() { s.writeStatus = http.StatusGatewayTimeout })
@@ -233,6 +245,7 @@ func TestErasureWaitsForTheDelayOfALateWrite(t *testing.T) {
 }
 
 func TestFailedCountIsTheNumberOfFailedKeys(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer func() { stop() }()

@@ -73,10 +73,6 @@ type keySync struct {
 	reliesOnETag bool
 	// changesACL is task.ChangesACL of any task.
 	changesACL bool
-	// mayRevokeAccess is task.MayRevokeAccess of any task.
-	mayRevokeAccess bool
-	// hasScanTask means that one of the tasks is from laneScan.
-	hasScanTask bool
 	// mayKeepHiddenACL means that the last attempt has skipped resetACL, or ignored a refusal in it.
 	mayKeepHiddenACL bool
 	// existsAtSource is the result of the last attempt's lookup.
@@ -85,8 +81,9 @@ type keySync struct {
 	hasUploadedDuringHold bool
 	// mayContinueScan means that one of the tasks is from laneScan or laneRetries.
 	mayContinueScan bool
-	// retryChangedAfter is task.ChangedAfter of the retry.
-	retryChangedAfter int64
+	// changedAfter and countsInLag are the fields of the retry.
+	changedAfter int64
+	countsInLag  bool
 }
 
 // runTasks replaces tasks, which belong to one key, with whatever remains to be done. It fails only
@@ -97,6 +94,7 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 	isNeeded, failureCount := false, 0
 	for _, loaded := range tasks {
 		s.mayHaveLateWrite = s.mayHaveLateWrite || loaded.wasInterrupted || loaded.MayHaveLateWrite
+		s.countsInLag = s.countsInLag || loaded.CountsInLag
 		s.hasHeldTask = s.hasHeldTask || loaded.lane == laneHeld
 		s.mayContinueScan = s.mayContinueScan || loaded.lane == laneScan || loaded.lane == laneRetries
 		s.continuesDeletion = s.continuesDeletion && loaded.lane == laneDeletions
@@ -108,8 +106,6 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 			s.mayBeEqual = s.mayBeEqual || (loaded.lane != laneChanges && !loaded.IsFirstCopy) ||
 				loaded.wasInterrupted
 			s.changesACL = s.changesACL || loaded.ChangesACL || loaded.lane == laneHeld
-			s.mayRevokeAccess = s.mayRevokeAccess || loaded.MayRevokeAccess
-			s.hasScanTask = s.hasScanTask || loaded.lane == laneScan
 			s.ifAbsent = s.ifAbsent && loaded.IfAbsent
 			s.overwrittenAfter = min(s.overwrittenAfter, loaded.OverwrittenAfter)
 		}
@@ -128,9 +124,8 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 			return err
 		}
 	}
-	if isOverload(err) {
-		s.retryChangedAfter = initial.findLagStart(tasks)
-	}
+	s.changedAfter = initial.findLagStart(tasks)
+	s.countsInLag = (s.countsInLag || isOverload(err)) && !errors.Is(err, errKeyNotStorable)
 	// A task that is still in the queue may be for an earlier overwrite or change of the ACL.
 	if err == nil && result == outcomeEqual && !s.reliesOnETag && !s.mayKeepHiddenACL {
 		m.keys.recordSync(s.name, before.LastSequence)
@@ -166,7 +161,7 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 		retry := task{
 			Name: s.name, FailureCount: failureCount + 1, MayHaveLateWrite: s.mayHaveLateWrite,
 			FirstDelayedAt: s.firstDelayedAt, OverwrittenAfter: s.overwrittenAfter, ChangesACL: s.changesACL,
-			ChangedAfter: s.retryChangedAfter, MayRevokeAccess: s.mayRevokeAccess,
+			ChangedAfter: s.changedAfter, CountsInLag: s.countsInLag,
 		}
 		u.addTask(laneRetries, min(retryDelayStep*time.Duration(retry.FailureCount), maxLaneRetryDelay), retry)
 		if result == outcomeDeletionDelayed && s.delayedAt == 0 { // A refused ACL must not prevent the deletion.
@@ -203,7 +198,8 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 		}
 		s.recordFailure(fmt.Errorf("mirror an object of %s: %w", s.name.Bucket, err), "key", s.name.Key)
 		// The held deletes may have to free that space, and they wait for the end of the comparison.
-		if attempt >= maxAttempts && !isOverload(err) || s.isWaitingForSpace(err) && s.isSourceAccepted() {
+		if errors.Is(err, errKeyNotStorable) || attempt >= maxAttempts && !isOverload(err) ||
+			s.isWaitingForSpace(err) && s.isSourceAccepted() {
 			return result, err
 		}
 		// The operator needs the complete HeldKeysFile before an acceptance.
@@ -236,7 +232,7 @@ func (m *mirror) awaitStores(ctx context.Context, bucket string) {
 			if err != nil {
 				return fmt.Errorf("read the source: %w", err)
 			}
-			_, err = m.destination.listKeys(ctx, m.Buckets[bucket], "", 1)
+			_, err = m.destination.listOneKey(ctx, m.Buckets[bucket])
 			if resolution.Bucket == nil && getErrorCode(err) == string(model.CodeNoSuchBucket) {
 				return nil // repairTarget creates no bucket that the source lacks.
 			}
@@ -254,7 +250,7 @@ func (m *mirror) recheckRefusedBucket(ctx context.Context, bucket string) error 
 	if _, isRefused := m.refusedBuckets.Load(bucket); !isRefused {
 		return nil
 	}
-	_, err := m.destination.listKeys(ctx, m.Buckets[bucket], "", 1)
+	_, err := m.destination.listOneKey(ctx, m.Buckets[bucket])
 	if err == nil {
 		m.refusedBuckets.Delete(bucket)
 	}
@@ -266,7 +262,7 @@ func (m *mirror) canListOtherTarget(ctx context.Context, excludedBucket string) 
 		if name == excludedBucket {
 			continue
 		}
-		if _, err := m.destination.listKeys(ctx, targetName, "", 1); err == nil {
+		if _, err := m.destination.listOneKey(ctx, targetName); err == nil {
 			return true
 		}
 	}
@@ -295,7 +291,7 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 			return 0, err
 		}
 	}
-	ctx = s.guardWrites(ctx, s.name.Bucket, stored)
+	ctx = context.WithValue(s.guardWrites(ctx, s.name.Bucket, stored), keySyncKey{}, s)
 	if s.delayedAt, err = s.queue.readDeletion(s.name); err != nil {
 		return 0, err
 	}
@@ -315,14 +311,14 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 			}
 		}
 		object.Attributes.IsPublic = object.Attributes.IsPublic && !ignoresACLs
-		return s.syncObject(ctx, &object, isHolding, stored.TargetRestoredAt)
+		return s.syncObject(ctx, &object, &stored)
 	case isHolding:
 		// The operator must see the deletion in HeldKeysFile. Its delay starts when the hold ends.
 	case s.DeleteDelay > 0:
 		if isDue, err := s.checkDeletionDue(ctx, resolution.State); err != nil {
 			return 0, err
 		} else if !isDue {
-			return outcomeDeletionDelayed, s.restrictDelayedCopy(ctx, stored)
+			return outcomeDeletionDelayed, s.restrictDelayedCopy(ctx)
 		}
 	}
 	result, err := s.syncDeletion(ctx, isHolding)
@@ -334,21 +330,24 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 
 func (s *keySync) getTarget() location { return location{s.Buckets[s.name.Bucket], s.name.Key} }
 
-func (s *keySync) syncObject(
-	ctx context.Context, object *model.Object, isHolding bool, targetRestoredAt int64,
-) (outcome, error) {
+func (s *keySync) syncObject(ctx context.Context, object *model.Object, stored *state) (outcome, error) {
+	isHolding := stored.HoldReason != ""
 	if err := s.recheckRefusedBucket(ctx, s.name.Bucket); err != nil {
 		return 0, err
 	}
-	if err := s.destination.checkKey(ctx, s.getTarget()); err != nil {
-		return 0, err
+	isForeign, mayExist := s.isForeign(), true
+	if isForeign {
+		var err error
+		if mayExist, err = s.destination.findCopy(ctx, s.getTarget()); err != nil {
+			return 0, err
+		}
 	}
 	content := sourceContent{object: object, open: s.OpenContent, bytes: s.bytes, transfers: &s.transfers}
 	found, isOverwritten := difference{isMissing: true}, max(object.ModifiedAt, object.PromotedAt) >= s.overwrittenAfter
 	var copied copyState
 	s.reliesOnETag, s.mayKeepHiddenACL = false, false
-	if needsComparison := s.mayBeEqual || isHolding; needsComparison ||
-		(object.Size > maxUncomparedSize && !isOverwritten) {
+	if needsComparison := s.mayBeEqual || isHolding; mayExist &&
+		(needsComparison || object.Size > maxUncomparedSize && !isOverwritten) {
 		var err error
 		if found, copied, err = s.destination.compareObject(ctx, s.getTarget(), object); err != nil {
 			return 0, err
@@ -372,7 +371,7 @@ func (s *keySync) syncObject(
 		var err error
 		switch {
 		case !isHolding:
-			found.inContent, err = s.resetACL(ctx, object)
+			found.inContent, err = s.resetACL(ctx, object, copied)
 		case s.changesACL:
 			isACLUnknown = true
 		default:
@@ -388,10 +387,12 @@ func (s *keySync) syncObject(
 		return s.holdChange(unknownAction)
 	case found == difference{} && isOverwritten && copied.hasExpiry && copied.precedesObject(object):
 		// The bodies are equal, so even during a hold the upload only postpones the expiry.
+	case found == difference{} && object.Attributes.IsPublic && s.mustSupersedeWrite(isHolding): // Or resetACL has.
+		err := s.destination.updateObject(ctx, s.getTarget(), object, difference{inACL: true})
+		return outcomeEqual, s.recordWrite(err)
 	case found == difference{}:
 		return outcomeEqual, nil
-	case found.isMissing && max(object.GetWriteTime(), object.PromotedAt) < targetRestoredAt:
-		// A client of the destination may have deleted the copy after a fail-over.
+	case found.isMissing && stored.precedesTargetRestore(object):
 		return s.holdChange("add")
 	case isHolding && !found.isMissing:
 		return s.holdChange("replace")
@@ -399,12 +400,21 @@ func (s *keySync) syncObject(
 		return outcomeEqual, s.recordWrite(s.destination.updateObject(ctx, s.getTarget(), object, found))
 	}
 	s.hasUploadedDuringHold = isHolding
-	return outcomeEqual, s.recordWrite(s.destination.putObject(ctx, s.getTarget(), content))
+	upload := func() error {
+		if err := s.recordWrite(s.destination.putObject(ctx, s.getTarget(), content)); err != nil || !isForeign {
+			return err
+		}
+		return s.destination.confirmCopy(ctx, s.getTarget(), object.Size)
+	}
+	if !mayExist {
+		return outcomeEqual, s.destination.createObject(ctx, s.getTarget(), upload)
+	}
+	return outcomeEqual, upload()
 }
 
 // resetACL removes a hidden grant from the copy of a private object. If the destination refuses that, as a bucket
 // with ACLs disabled does, a change of the ACL needs an upload.
-func (s *keySync) resetACL(ctx context.Context, object *model.Object) (needsUpload bool, err error) {
+func (s *keySync) resetACL(ctx context.Context, object *model.Object, copied copyState) (needsUpload bool, err error) {
 	err = s.recordWrite(s.destination.updateObject(ctx, s.getTarget(), object, difference{inACL: true}))
 	if !isRefusal(err) || isOverload(err) {
 		return false, err
@@ -412,30 +422,33 @@ func (s *keySync) resetACL(ctx context.Context, object *model.Object) (needsUplo
 	// In a gap of the log, only the history shows a change. It does not tell the ACL from the tags.
 	stored, _ := s.queue.getState()
 	changedAfter := min(s.overwrittenAfter, stored.ScanACLChangedAfter)
-	if s.mayContinueScan && object.History != nil && object.History.ChangedAt >= changedAfter {
-		s.changesACL = true
+	// An object without one can have changed before model.Format4, unless its copy is from a later time.
+	changedAt := s.historyStart
+	if object.History != nil {
+		changedAt = object.History.ChangedAt
+	} else if copied.modifiedAt.UnixMilli() > changedAt+maxClockSkew.Milliseconds() {
+		changedAt = 0
 	}
+	s.changesACL = s.changesACL || s.mayContinueScan && changedAt != 0 && changedAt >= changedAfter
 	s.mayKeepHiddenACL = !s.changesACL
 	return s.changesACL, nil
 }
 
 func (s *keySync) syncDeletion(ctx context.Context, isHolding bool) (outcome, error) {
-	if err := s.destination.checkKey(ctx, s.getTarget()); errors.Is(err, errKeyNotStorable) {
-		return outcomeEqual, nil // The destination has no object with this key.
-	} else if err != nil {
-		return 0, err
-	}
 	// In a bucket with versioning, each needless delete would add a marker.
-	if s.mayBeEqual || isHolding {
-		header, err := s.destination.headObject(ctx, s.getTarget())
-		if err != nil || header == nil {
+	if (s.mayBeEqual || isHolding || s.isForeign()) && !s.mustSupersedeWrite(isHolding) {
+		if exists, err := s.findDeletedCopy(ctx); !exists || err != nil {
 			return outcomeEqual, err
 		}
 	}
 	if isHolding {
 		return s.holdChange("delete")
 	}
-	return outcomeEqual, s.recordWrite(s.destination.deleteObject(ctx, s.getTarget()))
+	err := s.recordWrite(s.destination.deleteObject(ctx, s.getTarget()))
+	if getErrorCode(err) == string(model.CodeNoSuchBucket) {
+		return outcomeEqual, nil
+	}
+	return outcomeEqual, err
 }
 
 func (s *keySync) holdChange(action string) (outcome, error) {
@@ -453,10 +466,4 @@ func (s *keySync) holdChange(action string) (outcome, error) {
 		return outcomeHeldAgain, s.recordHeldChange(s.name, action)
 	}
 	return outcomeHeldAgain, nil
-}
-
-// recordWrite takes and returns the error of a write to the destination.
-func (s *keySync) recordWrite(err error) error {
-	s.mayHaveLateWrite = s.mayHaveLateWrite || (err != nil && !isRefusal(err))
-	return err
 }

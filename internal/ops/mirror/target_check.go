@@ -89,7 +89,7 @@ func (m *mirror) repairTarget(ctx context.Context, source *model.Bucket, previou
 // checkTarget reports whether the destination lacks the bucket, or an object of previous although the mirror has
 // sent every change up to it. It replaces a sample that it has checked.
 func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous *sample) (isLost bool, err error) {
-	_, err = m.destination.listKeys(ctx, m.Buckets[source.Name], "", 1)
+	_, err = m.destination.listOneKey(ctx, m.Buckets[source.Name])
 	if getErrorCode(err) == string(model.CodeNoSuchBucket) {
 		return true, nil
 	}
@@ -97,8 +97,10 @@ func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous
 	if err = errors.Join(err, reportErr); err != nil {
 		return false, err
 	}
-	if stored, _ := m.queue.getState(); stored.TargetRestoredAt != 0 {
-		*previous = sample{} // This hold leaves objects missing, and its end starts a scan.
+	stored, _ := m.queue.getState()
+	if stored.TargetRestoredAt != 0 || previous.readAt > m.queue.clock.estimatePresent() {
+		// This hold leaves objects missing, and its end starts a scan. Or the cluster time has stepped back.
+		*previous = sample{}
 		return false, nil
 	}
 	if len(previous.objects) > 0 && report.CurrentAt <= previous.readAt {
@@ -123,7 +125,7 @@ func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous
 	if candidates, err = m.queue.removeFailedObjects(source.Name, result.Objects.Objects); err != nil {
 		return isLost, err
 	}
-	*previous = sample{readAt: m.queue.clock.readLatest()}
+	*previous = sample{readAt: m.queue.clock.estimatePresent()}
 	if result.Objects.IsTruncated {
 		previous.nextKey = result.Objects.NextKey
 	}

@@ -2,13 +2,9 @@ package mirror
 
 import (
 	"context"
-	"fmt"
 	"time"
 
-	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
-
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
 
@@ -59,6 +55,10 @@ func (m *mirror) recordLineage(ctx context.Context, name, previous, lineage stri
 	if err != nil {
 		return err
 	}
+	source, _, err := m.Index.Query(ctx, indexquery.Query{LastID: true})
+	if err != nil {
+		return err
+	}
 	// A fail-over revokes the access key, and a restore can make it valid again.
 	if err := m.beginHold("the destination was restored"); err != nil {
 		return err
@@ -73,12 +73,13 @@ func (m *mirror) recordLineage(ctx context.Context, name, previous, lineage stri
 				s.restartScan(u, restoredName, findOldestCreation(sources))
 			}
 		}
-		s.ErasedUntil, s.TargetRestoredAt = 0, m.queue.clock.readLatest()
+		s.ErasedUntil, s.TargetRestoredAt = 0, m.queue.clock.estimatePresent()
+		s.FirstNewVersion = model.VersionID(source.LastID + 1)
 	})
 }
 
-// readLineageHedged returns the first result of readLineage, which it calls every lineageHedgeInterval. All workers
-// wait for it, so it must not depend on one connection.
+// readLineageHedged returns an empty string if the store sends no model.LineageHeader. All workers wait for it, so it
+// sends another request every lineageHedgeInterval, and takes the first answer.
 func (d *destination) readLineageHedged(ctx context.Context, bucket string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -89,9 +90,9 @@ func (d *destination) readLineageHedged(ctx context.Context, bucket string) (str
 	results := make(chan lineageResult, 1)
 	for {
 		go func() {
-			lineage, err := d.readLineage(ctx, bucket)
+			header, err := d.headBucket(ctx, bucket)
 			select {
-			case results <- lineageResult{lineage, err}:
+			case results <- lineageResult{header.Get(model.LineageHeader), err}:
 			default:
 			}
 		}()
@@ -101,14 +102,4 @@ func (d *destination) readLineageHedged(ctx context.Context, bucket string) (str
 		case <-time.After(lineageHedgeInterval):
 		}
 	}
-}
-
-// readLineage returns an empty string if the store sends no model.LineageHeader.
-func (d *destination) readLineage(ctx context.Context, bucket string) (string, error) {
-	output, err := d.client.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &bucket})
-	if err != nil {
-		return "", fmt.Errorf("read the lineage: %w", err)
-	}
-	response := awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response)
-	return response.Header.Get(model.LineageHeader), nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 )
 
@@ -25,6 +26,7 @@ func (s *mockSites) setTargetLineage(lineage string) {
 }
 
 func TestDelayedUploadDoesNotOverwriteARestoredDestination(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
@@ -42,16 +44,25 @@ func TestDelayedUploadDoesNotOverwriteARestoredDestination(t *testing.T) {
 }
 
 func TestRestoredDestinationReceivesOnlyNewObjectsDuringTheHold(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
+		s.runLocked(func() { // A gateway with a fast clock has dated the objects.
+			s.editResolution = func(resolution *metaclient.Resolution) {
+				resolution.Object.ModifiedAt += time.Hour.Milliseconds()
+			}
+		})
 		s.setTargetLineage("1")
 		s.changeAndWait("deleted", "content")
 		s.setTargetLineage("2")
 		s.runLocked(func() { clear(s.destination) })
 		time.Sleep(2 * targetCheckInterval)
 		s.changeAndWait("new", "content")
-		s.runLocked(func() { require.Equal(t, map[string]string{"new": "content"}, s.destination) })
+		s.runLocked(func() {
+			require.Equal(t, map[string]string{"new": "content"}, s.destination)
+			require.EqualValues(t, 1, s.report.HeldCount)
+		})
 		stored, _ := m.queue.getState()
 		require.Equal(t, 2, stored.Buckets["photos"].Scan.Number)
 		require.NoError(t, AcceptSource(m.Directory))
@@ -61,6 +72,7 @@ func TestRestoredDestinationReceivesOnlyNewObjectsDuringTheHold(t *testing.T) {
 }
 
 func TestHiddenACLIsResetAfterTheHold(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		accessBlockStatus int
 		changesACL        bool
@@ -119,6 +131,7 @@ func (h *hangingTransport) RoundTrip(request *http.Request) (*http.Response, err
 }
 
 func TestLineageCheckDoesNotWaitForAHungConnection(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
@@ -131,6 +144,7 @@ func TestLineageCheckDoesNotWaitForAHungConnection(t *testing.T) {
 }
 
 func TestRefusedLineageCheckPermitsNoWrite(t *testing.T) {
+	t.Parallel()
 	for _, status := range []int{http.StatusTooManyRequests, http.StatusForbidden, http.StatusNotFound} {
 		t.Run(http.StatusText(status), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

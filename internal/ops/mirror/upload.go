@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
-	"encoding/xml"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,7 +15,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/aws/smithy-go/encoding/httpbinding"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -169,43 +167,24 @@ func (d *destination) uploadContent(ctx context.Context, target location, conten
 	if object.PartCount > 0 {
 		return d.putMultipartObject(ctx, target, content)
 	}
-	header := buildUploadHeader(object)
-	header.Set("Content-Md5", base64.StdEncoding.EncodeToString(object.MD5[:]))
 	return content.streamRange(ctx, 0, object.Size, func(ctx context.Context, body io.Reader) error {
-		return d.sendPut(ctx, target, header, body, object)
+		_, err := d.sendPut(ctx, target, body, object)
+		return err
 	})
 }
 
-// sendPut uses only the SDK's signer, because its client would take most of the CPU time of a small object.
+// sendPut returns the header of the response.
 func (d *destination) sendPut(
-	ctx context.Context, target location, header http.Header, body io.Reader, object *model.Object,
-) error {
-	const unsignedPayload, maxErrorSize = "UNSIGNED-PAYLOAD", 1 << 10
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut,
-		d.Endpoint+"/"+target.bucket+"/"+httpbinding.EscapePath(target.key, false), body)
+	ctx context.Context, target location, body io.Reader, object *model.Object,
+) (http.Header, error) {
+	header := buildUploadHeader(object)
+	header.Set("Content-Md5", base64.StdEncoding.EncodeToString(object.MD5[:]))
+	response, err := d.sendRequest(ctx, http.MethodPut, target, header, body, object.Size)
 	if err != nil {
-		return err
-	}
-	header.Set("X-Amz-Content-Sha256", unsignedPayload)
-	request.Header, request.ContentLength = header, object.Size
-	credentials := aws.Credentials{AccessKeyID: d.AccessKeyID, SecretAccessKey: d.SecretAccessKey}
-	if err := d.signer.SignHTTP(ctx, credentials, request, unsignedPayload, "s3", d.Region, time.Now()); err != nil {
-		return err
-	}
-	response, err := guardedClient{d.httpClient}.Do(request)
-	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK {
-		return d.confirmUpload(ctx, target, object, response)
-	}
-	var document struct{ Code, Message string }
-	_ = xml.NewDecoder(io.LimitReader(response.Body, maxErrorSize)).Decode(&document) // A proxy may send no XML.
-	return &smithyhttp.ResponseError{
-		Response: &smithyhttp.Response{Response: response},
-		Err:      fmt.Errorf("PutObject: %s %s", document.Code, document.Message),
-	}
+	return response.Header, d.confirmUpload(ctx, target, object, response)
 }
 
 // putMultipartObject keeps the source's part sizes, and with them its ETag.
@@ -285,34 +264,35 @@ func (d *destination) uploadPart(
 	return etag, err
 }
 
-// updateObject sets the tags and the ACL in which the destination differs.
+// updateObject sets the tags and the ACL in which the destination differs, and reads them back.
 func (d *destination) updateObject(ctx context.Context, target location, object *model.Object, found difference) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if found.inACL {
+	if isPublic := object.Attributes.IsPublic; found.inACL {
 		acl := types.ObjectCannedACLPrivate
-		if object.Attributes.IsPublic {
+		if isPublic {
 			acl = types.ObjectCannedACLPublicRead
 		}
-		output, err := d.client.PutObjectAcl(ctx,
-			&s3.PutObjectAclInput{Bucket: &target.bucket, Key: &target.key, ACL: acl})
-		if err == nil && !hasRequestID(output.ResultMetadata) {
-			err = d.confirmUpdate(ctx, target, object, difference{inACL: true})
-		}
-		// MinIO reports every object as private, and has no other ACL.
-		if isUnsupported := object.Attributes.IsPublic && getStatus(err) == http.StatusNotImplemented; err != nil &&
-			!isUnsupported {
+		_, err := d.client.PutObjectAcl(ctx, &s3.PutObjectAclInput{Bucket: &target.bucket, Key: &target.key, ACL: acl})
+		if err == nil {
+			// The destination's settings may hide a public ACL.
+			if isCopyPublic, _, err := d.readACL(ctx, target); err != nil || isCopyPublic && !isPublic {
+				return newUnconfirmedError("PutObjectAcl", err)
+			}
+		} else if !isPublic || getStatus(err) != http.StatusNotImplemented { // MinIO has only the private ACL.
 			return err
 		}
 	}
 	if !found.inTags {
 		return nil
 	}
-	output, err := d.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{
+	if _, err := d.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{
 		Bucket: &target.bucket, Key: &target.key, Tagging: &types.Tagging{TagSet: convertTags(object)},
-	})
-	if err == nil && !hasRequestID(output.ResultMetadata) {
-		return d.confirmUpdate(ctx, target, object, difference{inTags: true})
+	}); err != nil {
+		return err
 	}
-	return err
+	if isDifferent, err := d.compareTags(ctx, target, object); isDifferent || err != nil {
+		return newUnconfirmedError("PutObjectTagging", err)
+	}
+	return nil
 }

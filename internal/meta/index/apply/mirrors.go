@@ -13,8 +13,8 @@ import (
 // minMirrorClockStep exceeds the error of a reading of the members' clocks.
 const minMirrorClockStep = 2 * time.Second
 
-// correctMirrorTimes subtracts a backward step of the members' time, in milliseconds, from each report, which would
-// otherwise cover the changes that follow it.
+// correctMirrorTimes subtracts a backward step of the members' time, in milliseconds, from each report. Only the
+// entries of model.Format4 need it.
 func (t *Transaction) correctMirrorTimes(stepSize int64) {
 	if stepSize < minMirrorClockStep.Milliseconds() || len(t.Mirrors) == 0 {
 		return
@@ -34,10 +34,13 @@ func (t *Transaction) updateMirror(command *indexcmd.UpdateMirror) (result index
 	if err := validateName("mirror name", report.Name); err != nil {
 		return result, err
 	}
+	if t.Format >= model.Format5 {
+		report = report.ApplyClockResets(t.ClockResets)
+	}
 	report.ReportedAt = t.batch.time
 	if t.Format < model.Format4 {
 		report.RecheckCount, report.Buckets = 0, nil
-	} else {
+	} else if t.Format == model.Format4 {
 		// The mirror's times are compared with other clocks, and a fast one would hide its lag.
 		result.ModifiedAt = max(t.LeaderTime, t.WallTime)
 		lead := max(0, t.batch.clientTime-result.ModifiedAt)
@@ -50,7 +53,7 @@ func (t *Transaction) updateMirror(command *indexcmd.UpdateMirror) (result index
 	}
 	index, exists := slices.BinarySearchFunc(reports, report.Name,
 		func(stored model.MirrorReport, name string) int { return cmp.Compare(stored.Name, name) })
-	if command.RepeatsErasure && t.Format >= model.Format4 {
+	if command.RepeatsErasure && t.Format == model.Format4 {
 		if exists {
 			report.ErasedUntil = min(report.ErasedUntil, reports[index].ErasedUntil)
 		} else {
