@@ -1,0 +1,52 @@
+# Keeping keys apart at a foreign store
+
+## The problem
+
+A delete of the absent key `a.jpg/` removed `a.jpg` at SeaweedFS, and the status showed no failure. The mirror had a list of six key forms that
+MinIO changes, and trusted every store with every other key. That was the third fix in this place, so the list had to go.
+
+## What real stores do
+
+These are single requests to SeaweedFS 4.18, MinIO and Garage, without the mirror.
+
+| Request | SeaweedFS | MinIO | Garage |
+|---|---|---|---|
+| `/a` | Is `a` | Is `a` | Is `a` |
+| `a//b`, `a/./b` | Are `a/b` | Refused | Kept |
+| `a\b` | Is `a/b` | Kept | Kept |
+| DELETE `a/` | Deletes `a`, although GET `a/` gives 404 | Kept apart | Kept apart |
+| `a__XLDIR__` | Kept | Is `a/` | Kept |
+| PUT `p/q` while `p` exists | `p` is listed as `p/`. Minutes after the delete of `p/q`, `p` was gone | Both are kept, and `p/q` is not listed | Kept |
+| GET of the key `/` | | | Lists the bucket |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Add the new forms to the list | Rejected. The table above has two forms that the report did not name |
+| Store the key in each copy's metadata, and read it before a write | Rejected. It changes the metadata, and cannot see that `p/q` dooms `p` |
+| Take the key that CreateMultipartUpload returns, as before | SeaweedFS returns `a/./b` unchanged, and MinIO refuses the request for `a/`, which it can store |
+| Take the key of a NoSuchKey error | SeaweedFS returns `a//b` and `a\b` unchanged, and Garage sends none |
+| List the key as a prefix, and require exactly that key | My first design, and not enough: MinIO lists `/a` for the prefix `/a`, and SeaweedFS `a//b` for `a//b`. They repeat the prefix |
+| That, with a lock on a folded form of the key, and rechecks after a misdirected write | Rejected unbuilt. It repairs the damage, and does not prevent it |
+| Probe a key of the same form under a random name, and also list each key | Chosen |
+
+A probe is derived from the key: every run of ordinary words becomes a random name, and the irregular punctuation stays. It writes an object,
+reads it, and lists it under the plain name. Case, Unicode, percent signs, length and nesting need a second key that must not disturb the first.
+A store that fails a probe gets no key of that form, so the keys that it does get stay distinct without any lock. The listing of each key
+catches what no probe can guess, such as a reserved ordinary word.
+
+A store that fails the nesting probes still gets the first of `p` and `p/q`. Refusing every key with a slash would have made SeaweedFS useless.
+
+## Result and cost
+
+40 such keys were written, overwritten and deleted in four rounds at each store, with and without versioning. In every round, each key had an
+exact copy or counted as failed, and no other key's object had changed. SeaweedFS kept up to three test objects that it cannot delete, whose
+keys end in `/`, `/.` or `/..`.
+
+A new object at a foreign store takes four requests instead of one. A photostore needs none of this.
+
+A store that ignores case gets no key with a capital, even without a collision. Two keys that only a reserved ordinary word confuses could still
+collide if both are created at the same moment. None of the three stores has such a pair.
+
+**Tests.** `TestNoRequestChangesAnotherKeysObject` has eleven normalizations. `TestMirrorToMinIO` and `TestMirrorToSeaweedFS` use the real stores.
