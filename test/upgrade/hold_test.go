@@ -17,7 +17,8 @@ func waitForUpgradeState(
 	cluster *harness.Cluster, state statusapi.UpgradeState, blockers ...statusapi.UpgradeBlocker,
 ) *statusapi.Status {
 	return cluster.WaitForStatus(func(status *statusapi.Status) error {
-		if upgrade := status.Upgrade; upgrade == nil || upgrade.State != state || !slices.Equal(upgrade.Blockers, blockers) {
+		upgrade := status.Upgrade
+		if upgrade == nil || upgrade.State != state || !slices.Equal(upgrade.Blockers, blockers) {
 			return fmt.Errorf("the upgrade is %+v, expected %s with the blockers %v", upgrade, state, blockers)
 		}
 		return nil
@@ -50,8 +51,7 @@ func TestHeldUpgradeCanBeRevertedAndThenFinalized(t *testing.T) {
 	require.Contains(t, cluster.Run("status"), "photostore upgrade finalize")
 	cluster.Dev.Executable = getOldBinary(t)
 	cluster.SetArguments(hold.Name)
-	restartNodes(cluster, hold.Name) // It must not be the last, or the others would have no hold and no old process.
-	restartNodes(cluster, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == hold.Name })...)
+	restartNodes(cluster, names...)
 	stored.putVersions(1000)
 	stored.requireVersions()
 	cluster.Run("member", "verify")
