@@ -2,12 +2,14 @@ package gateway_test
 
 import (
 	"bufio"
+	"crypto/md5"
 	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -113,4 +115,47 @@ func TestOvertakenLargePutTakesEffectBeforeTheLaterWrite(t *testing.T) {
 	require.ErrorContains(t, commitOvertakenPut("listed", true), "would undo a newer one")
 	require.Equal(t, 1, countVersions("listed"))
 	require.ErrorContains(t, commitOvertakenPut("counted", true), "would undo a newer one")
+}
+
+func TestLargePutTakesEffectBeforeAChangeOfTagsUnlessItWasRead(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 3, DataNodeCount: 3, GatewayCount: 1})
+	bucket, client := cluster.CreateBucket("photos"), cluster.ConnectMetadata()
+	resolution, err := client.Resolve(t.Context(), "", bucket.Name, "", model.LatestVersion)
+	require.NoError(t, err)
+	for key, read := range map[string]func(key string, content []byte){
+		"unread": nil, "downloaded": bucket.RequireObject,
+		"listed": func(key string, _ []byte) {
+			_, err := bucket.Client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &bucket.Name, Prefix: &key})
+			require.NoError(t, err)
+		},
+	} {
+		content := bucket.PutRandomObject(key, 100)
+		created, err := client.Commit(t.Context(), indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{
+			Bucket: resolution.Bucket.ID, Upload: model.Upload{Key: key, IsInternal: true},
+		}})
+		require.NoError(t, err)
+		requester := waitingRequester{time.Now()}
+		time.Sleep(2 * metaclient.MaxUndetectedDelay)
+		tags := []types.Tag{{Key: new("scanned"), Value: new("yes")}}
+		_, err = bucket.Client.PutObjectTagging(t.Context(),
+			&s3.PutObjectTaggingInput{Bucket: &bucket.Name, Key: &key, Tagging: &types.Tagging{TagSet: tags}})
+		require.NoError(t, err)
+		if read != nil {
+			read(key, content)
+		}
+		_, err = client.CommitFor(t.Context(), requester, indexcmd.Command{PutObject: &indexcmd.PutObject{
+			Bucket: resolution.Bucket.ID, Object: model.Object{Key: key, MD5: md5.Sum(nil)}, Upload: created.Upload,
+		}})
+		if read == nil {
+			require.NoError(t, err)
+			content = []byte{}
+		} else {
+			require.ErrorContains(t, err, "would undo a newer one", key)
+		}
+		bucket.RequireObject(key, content)
+		tagging, err := bucket.Client.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{Bucket: &bucket.Name, Key: &key})
+		require.NoError(t, err)
+		require.Equal(t, tags, tagging.TagSet)
+	}
 }

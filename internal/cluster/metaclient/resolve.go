@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
@@ -19,6 +20,8 @@ type Resolution struct {
 	Bucket    *model.Bucket
 	// Object may be a delete marker.
 	Object *model.Object
+	// OvertakenUploads is for ForbidBackdating, before Object is shown to a client.
+	OvertakenUploads []indexcmd.UploadRef
 	// State describes the view. It is not nil.
 	State *indexquery.State
 }
@@ -124,7 +127,10 @@ func (c *Core) resolveWithCache(
 	if err != nil || !cache.isCurrent(state) {
 		return Resolution{}, false, err
 	}
-	return Resolution{AccessKey: cachedKey, Bucket: cachedBucket, Object: result.Object, State: state}, true, nil
+	return Resolution{
+		AccessKey: cachedKey, Bucket: cachedBucket, Object: result.Object, State: state,
+		OvertakenUploads: result.OvertakenUploads,
+	}, true, nil
 }
 
 func (c *Core) resolveWithConfig(
@@ -141,6 +147,8 @@ func (c *Core) resolveWithConfig(
 		Bucket:    cache.storeBucket(query.Bucket, result.Bucket, c.maxCachedDocumentBytes),
 		Object:    result.Object,
 		State:     state,
+
+		OvertakenUploads: result.OvertakenUploads,
 	}, nil
 }
 

@@ -88,7 +88,7 @@ type Handler struct {
 func NewHandler(config Config) *Handler {
 	return &Handler{
 		domains:        parseDomainList(config.Domain),
-		index:          config.Index,
+		index:          observingIndex{config.Index},
 		objects:        config.Objects,
 		logger:         config.Logger,
 		requestLog:     config.RequestLog,

@@ -41,9 +41,7 @@ func (r *requestReplay) recordListing() {
 	page := r.query(indexquery.Query{ListObjects: &indexquery.ListObjectsQuery{
 		Range: indexquery.ListRange{Bucket: r.bucket, Limit: 100}, AllVersions: true,
 	}}).Objects
-	for _, upload := range page.OvertakenUploads {
-		r.requireCommit(indexcmd.Command{ForbidBackdating: &upload})
-	}
+	r.forbidBackdating(page.OvertakenUploads)
 	for _, listed := range page.Objects {
 		tags := r.resolveObject(r.name, "video", listed.Version).Attributes.Tags
 		r.answers = append(r.answers, fmt.Sprint(listed.MD5[0], listed.IsDeleteMarker, listed.IsNullVersion, tags))
@@ -56,13 +54,13 @@ func (r *requestReplay) sendRequests(count int) {
 		condition := [8]indexcmd.Condition{{IfMatch: "*"}, {IfReversible: true}, {IfAbsent: true}}[r.draws.IntN(8)]
 		version := r.versions[int(label)%len(r.versions)]
 		command := buildDelete(r.bucket, "video", model.LatestVersion)
-		switch target := command.DeleteObject.Target; r.draws.IntN(10) {
+		switch target := command.DeleteObject.Target; r.draws.IntN(12) {
 		case 0:
 			r.recordListing()
 			continue
 		case 1:
 			command.DeleteObject.Version = version
-		case 2:
+		case 2, 10, 11:
 			command = indexcmd.Command{UpdateObject: &indexcmd.UpdateObject{
 				Target: target, SetTags: true, Tags: []model.Pair{{Name: fmt.Sprint(label)}},
 			}}
@@ -80,9 +78,24 @@ func (r *requestReplay) sendRequests(count int) {
 			r.versions = append(r.versions, result.Version)
 		}
 		r.answers = append(r.answers, fmt.Sprint(getCode(result.Error), result.IsDeleteMarker))
-		if current := r.resolveObject(r.name, "video", model.LatestVersion); current != nil {
-			r.answers = append(r.answers, fmt.Sprint(current.MD5[0]))
+		// A read after every edit would keep each PUT from preceding one.
+		if command.UpdateObject == nil || label%4 == 0 {
+			r.recordLookup()
 		}
+	}
+}
+
+func (r *requestReplay) recordLookup() {
+	result := r.query(indexquery.Query{Resolve: &indexquery.ResolveQuery{Bucket: r.name, Key: "video"}})
+	r.forbidBackdating(result.OvertakenUploads)
+	if result.Object != nil {
+		r.answers = append(r.answers, fmt.Sprint(result.Object.MD5[0], result.Object.Attributes.Tags))
+	}
+}
+
+func (p *overtakenPut) forbidBackdating(uploads []indexcmd.UploadRef) {
+	for _, upload := range uploads {
+		p.requireCommit(indexcmd.Command{ForbidBackdating: &upload})
 	}
 }
 
@@ -95,7 +108,7 @@ func (r *requestReplay) finishPut(isBackdated bool) indexcmd.CommandResult {
 // Promise P2: an ordinary PUT at some time during the upload gives every request the same answer.
 func TestBackdatedPutIsLinearizable(t *testing.T) {
 	t.Parallel()
-	const seedCount, earlierCount, concurrentCount = 2000, 2, 4
+	const seedCount, earlierCount, concurrentCount = 3000, 2, 4
 	f, backdatedCount := newFixture(t, 1), 0
 	for seed := range uint64(seedCount) {
 		actual := startRequestReplay(f, seed)

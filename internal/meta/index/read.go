@@ -124,7 +124,9 @@ func (v *view) resolveCachedObject(query *indexquery.ResolveQuery, result *index
 	if bucket == nil || query.Key == "" {
 		return true
 	}
-	current, isCached := v.findCachedCurrent(indexcmd.ObjectKey{Bucket: bucket.ID, Key: query.Key})
+	target := indexcmd.ObjectKey{Bucket: bucket.ID, Key: query.Key}
+	result.OvertakenUploads = v.AppendEditedUploads(nil, func(other indexcmd.ObjectKey) bool { return other == target })
+	current, isCached := v.findCachedCurrent(target)
 	isSelected := current != nil && query.Version == model.LatestVersion
 	if !isCached || (!isSelected && bucket.Versioning != model.VersioningOff) {
 		return false

@@ -32,8 +32,13 @@ func (t *Transaction) allowBackdating(upload indexcmd.UploadRef) {
 	t.backdatableUploads[upload.Target] = append(t.backdatableUploads[upload.Target], upload.ID)
 }
 
-func (t *Transaction) endBackdating(upload indexcmd.UploadRef) {
+func (t *Transaction) deleteBackdatable(upload indexcmd.UploadRef) {
 	t.deleteRow(encodeBackdatableKey(upload))
+	t.removeOvertakingEdits(func(other indexcmd.UploadRef) bool { return other == upload })
+}
+
+func (t *Transaction) endBackdating(upload indexcmd.UploadRef) {
+	t.deleteBackdatable(upload)
 	ids := slices.DeleteFunc(t.backdatableUploads[upload.Target],
 		func(id model.UploadID) bool { return id == upload.ID })
 	if t.backdatableUploads[upload.Target] = ids; len(ids) == 0 {
@@ -45,7 +50,7 @@ func (t *Transaction) endBackdating(upload indexcmd.UploadRef) {
 func (t *Transaction) forbidBackdating(upload indexcmd.UploadRef) error {
 	_, err := t.findActiveUpload(upload)
 	if err == nil {
-		t.deleteRow(encodeBackdatableKey(upload))
+		t.deleteBackdatable(upload)
 	}
 	return err
 }
@@ -81,9 +86,6 @@ func (t *Transaction) recordCondition(key keyState, condition indexcmd.Condition
 
 // recordOvertaking notes in each upload of key which change it can precede. With versioning enabled that is the
 // first one, because the upload's ID is its position. Otherwise each change replaces the one before.
-//
-// The change's client must have waited until the upload was created. If not, the upload may be that client's
-// next request, which the change must not undo (I6). An exemption hides how long it has waited.
 func (t *Transaction) recordOvertaking(key keyState) {
 	keepsVersions := key.bucket.Versioning == model.VersioningEnabled
 	for _, id := range t.backdatableUploads[key.ObjectKey] {
@@ -91,13 +93,20 @@ func (t *Transaction) recordOvertaking(key keyState) {
 		row := t.ReadBackdatable(rowKey)
 		switch {
 		case row == nil || (keepsVersions && row.OvertakenIndex != 0):
-		case t.batch.deadlineIndex >= row.CreatedIndex && t.batch.knownIndex != indexcmd.ExemptKnownIndex:
+		case t.hasWaitedUntil(row.CreatedIndex):
 			row.OvertakenIndex = t.batch.index
 			t.setRow(rowKey, row.Encode())
 		case keepsVersions:
 			t.deleteRow(rowKey)
 		}
 	}
+}
+
+// hasWaitedUntil reports whether the command's client waited until an upload was created at createdIndex. If not,
+// the upload may be that client's next request, which the command must not undo (I6). An exemption hides how long
+// the client has waited.
+func (t *Transaction) hasWaitedUntil(createdIndex model.LogIndex) bool {
+	return t.batch.deadlineIndex >= createdIndex && t.batch.knownIndex != indexcmd.ExemptKnownIndex
 }
 
 func (t *Transaction) backdateObject(command *indexcmd.PutObject) (result indexcmd.CommandResult, err error) {
@@ -108,6 +117,9 @@ func (t *Transaction) backdateObject(command *indexcmd.PutObject) (result indexc
 	}
 	if err := checkNewObject(key, object); err != nil {
 		return result, err
+	}
+	if edits := t.findOvertakingEdits(key, command.Upload); edits != nil {
+		return t.addObject(key, command, edits)
 	}
 	// A command that fails has no effect, so the present state may decide that.
 	put := mutation{key: key, kind: change.KindPut, condition: command.Condition, backdated: &rows.Version{}}

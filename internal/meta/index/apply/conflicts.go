@@ -57,6 +57,8 @@ type keyState struct {
 	current *rows.Version
 	// WrittenIndex is that of the key's current version before this batch, or zero.
 	writtenIndex model.LogIndex
+	// overtakingEdits has left the header, because the command may see the key's content.
+	overtakingEdits []rows.OvertakingEdits
 }
 
 // openKey reads a key and checks that neither it nor its bucket changed after knownIndex.
@@ -71,10 +73,7 @@ func (t *Transaction) openKey(target indexcmd.ObjectKey, knownIndex model.LogInd
 	if err := t.checkBucketUnchanged(bucket.Name, knownIndex); err != nil {
 		return keyState{}, err
 	}
-	current, isPrefetched := t.CurrentRows[target]
-	if !isPrefetched {
-		current = t.ReadCurrent(target)
-	}
+	current := t.readCurrentRow(target)
 	t.chargeVersion(current)
 	// The commands of a batch do not conflict with each other, but each has its own known index.
 	writtenIndex, isReplaced := t.batch.replacedIndexes[target]
@@ -89,7 +88,31 @@ func (t *Transaction) openKey(target indexcmd.ObjectKey, knownIndex model.LogInd
 		return keyState{}, model.Errorf(model.CodeConflict, "the key changed at log index %d, after the known index %d",
 			changed, knownIndex)
 	}
-	return keyState{ObjectKey: target, bucket: bucket, current: current, writtenIndex: writtenIndex}, nil
+	key := keyState{ObjectKey: target, bucket: bucket, current: current, writtenIndex: writtenIndex}
+	key.overtakingEdits = t.removeOvertakingEdits(func(upload indexcmd.UploadRef) bool { return upload.Target == target })
+	return key, nil
+}
+
+// openKeyForWrite is openKey for a write with condition. After a conflict it prefers a failure of that condition,
+// which is final for the client: a write that fails undoes nothing, so the present state may decide that.
+func (t *Transaction) openKeyForWrite(target indexcmd.ObjectKey, condition indexcmd.Condition) (keyState, error) {
+	key, err := t.openKey(target, t.batch.knownIndex)
+	isConditional := condition != indexcmd.Condition{IfReversible: condition.IfReversible}
+	if model.CodeOf(err) != model.CodeConflict || !isConditional || t.Format < model.Format5 {
+		return key, err
+	}
+	if checkCondition(condition, t.readCurrentRow(target)) == nil {
+		return key, err
+	}
+	// The caller's own check of the condition fails.
+	return t.openKey(target, indexcmd.ExemptKnownIndex)
+}
+
+func (t *Transaction) readCurrentRow(target indexcmd.ObjectKey) *rows.Version {
+	if current, isPrefetched := t.CurrentRows[target]; isPrefetched {
+		return current
+	}
+	return t.ReadCurrent(target)
 }
 
 func validateKey(key string) error {

@@ -11,13 +11,21 @@ import (
 
 func (t *Transaction) putObject(command *indexcmd.PutObject) (result indexcmd.CommandResult, err error) {
 	object := &command.Object
-	key, err := t.openKey(indexcmd.ObjectKey{Bucket: command.Bucket, Key: object.Key}, t.batch.knownIndex)
+	key, err := t.openKeyForWrite(indexcmd.ObjectKey{Bucket: command.Bucket, Key: object.Key}, command.Condition)
 	if err != nil {
 		return result, err
 	}
 	if err := checkNewObject(key, object); err != nil {
 		return result, err
 	}
+	return t.addObject(key, command, nil)
+}
+
+// addObject makes the object of command the newest version. edits may be nil.
+func (t *Transaction) addObject(
+	key keyState, command *indexcmd.PutObject, edits *rows.OvertakingEdits,
+) (indexcmd.CommandResult, error) {
+	object := &command.Object
 	put := mutation{key: key, kind: change.KindPut, condition: command.Condition, added: object}
 	return t.changeVersion(&put, func() error {
 		if err := t.applySelfCopy(key, command.Source, object); err != nil {
@@ -25,6 +33,9 @@ func (t *Transaction) putObject(command *indexcmd.PutObject) (result indexcmd.Co
 		}
 		if err := t.linkUploadedBlobs(key.ObjectKey, command.Upload, object, command.Placement); err != nil {
 			return err
+		}
+		if edits != nil {
+			t.applyEdits(key, edits, object)
 		}
 		t.recordCondition(key, command.Condition, command.Source.Version)
 		return nil
@@ -201,6 +212,7 @@ func (t *Transaction) updateObject(command *indexcmd.UpdateObject) (result index
 		if edited.IsCurrent && t.Format >= model.Format4 {
 			t.batch.replacedIndexes[key.ObjectKey], edited.WrittenIndex = key.writtenIndex, t.batch.index
 		}
+		t.recordOvertakingEdit(key, row, command)
 		t.forbidBackdatingAfter(key.ObjectKey, edited.Version)
 		t.recordKeyChange(key.ObjectKey)
 		return nil

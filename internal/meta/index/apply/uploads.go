@@ -120,7 +120,7 @@ func (t *Transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 	} else if completed != nil || upload.Upload.IsInternal {
 		return result, rows.ErrNoSuchUpload
 	}
-	key, err := t.openKey(command.Upload.Target, t.batch.knownIndex)
+	key, err := t.openKeyForWrite(command.Upload.Target, command.Condition)
 	if err != nil {
 		return result, err
 	}

@@ -103,6 +103,10 @@ func (v *View) ListObjects(query *indexquery.ListObjectsQuery) (*indexquery.Obje
 		page.HasMovedNullVersion = len(page.Objects) > 0 && page.Objects[0].Key == listRange.After &&
 			v.HasMovedNullVersion(indexcmd.ObjectKey{Bucket: bucket.ID, Key: listRange.After})
 	}
+	page.OvertakenUploads = v.AppendEditedUploads(page.OvertakenUploads, func(target indexcmd.ObjectKey) bool {
+		return target.Bucket == bucket.ID && slices.ContainsFunc(page.Objects,
+			func(listed indexquery.ListedObject) bool { return listed.Key == target.Key })
+	})
 	return page, nil
 }
 
@@ -131,7 +135,7 @@ func (v *View) listOvertakenUploads(
 	return uploads
 }
 
-// listAllOvertakenUploads returns the uploads that could add a version below a counted one.
+// listAllOvertakenUploads returns the uploads that could add a version below a counted one, or replace one.
 func (v *View) listAllOvertakenUploads() (uploads []indexcmd.UploadRef) {
 	for rowKey := range v.ScanPrefix(rows.TableBackdatable.EncodePrefix()) {
 		upload := rows.DecodeUploadRef(rowKey)
@@ -139,7 +143,7 @@ func (v *View) listAllOvertakenUploads() (uploads []indexcmd.UploadRef) {
 			uploads = v.appendIfOvertaken(uploads, bucket, upload)
 		}
 	}
-	return uploads
+	return v.AppendEditedUploads(uploads, func(indexcmd.ObjectKey) bool { return true })
 }
 
 func (v *View) appendIfOvertaken(

@@ -42,3 +42,26 @@ func DecodeUploadRef(rowKey []byte) indexcmd.UploadRef {
 	id := binary.BigEndian.Uint64(rowKey[len(rowKey)-8:])
 	return indexcmd.UploadRef{Target: DecodeObjectKey(rowKey), ID: model.UploadID(id)}
 }
+
+// OvertakingEdits says that an internal upload can take effect just before the latest changes to the tags or the
+// ACL of its key's current version.
+type OvertakingEdits struct {
+	_      struct{} `cbor:",toarray"`
+	Upload indexcmd.UploadRef
+	// CreatedIndex is that of the upload, and PrecedingIndex that of the key's last change before the edits.
+	CreatedIndex, PrecedingIndex model.LogIndex
+	SetsTags, SetsACL            bool
+}
+
+// AppendEditedUploads appends the uploads of OvertakingEdits whose key is selected. A query that shows the content
+// of such a key returns them, and its client forbids their backdating before it answers.
+func (h *Header) AppendEditedUploads(
+	uploads []indexcmd.UploadRef, isSelected func(indexcmd.ObjectKey) bool,
+) []indexcmd.UploadRef {
+	for _, edits := range h.OvertakingEdits {
+		if isSelected(edits.Upload.Target) {
+			uploads = append(uploads, edits.Upload)
+		}
+	}
+	return uploads
+}

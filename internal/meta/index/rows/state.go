@@ -64,6 +64,8 @@ type Header struct {
 	ChangeTime int64 `cbor:"70,keyasint,omitempty"`
 	// RestorePoints has at most maxRestorePointCount elements, oldest first.
 	RestorePoints []indexquery.RestorePoint `cbor:"55,keyasint,omitempty"`
+	// OvertakingEdits needs model.Format5. It is replaced, never modified.
+	OvertakingEdits []OvertakingEdits `cbor:"600,keyasint,omitempty"`
 	// SharedListCount is the number of rows in TableSharedBlobs.
 	SharedListCount int64 `cbor:"56,keyasint,omitempty"`
 
