@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"photostore/internal/ops/devcluster"
 	"photostore/test/harness"
@@ -96,8 +98,14 @@ func skipUnderRaceDetector(t *testing.T) {
 func TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed(t *testing.T) {
 	const memoryBytes, photoSize, pairCount = 512 << 20, 4_000_000, 80
 	skipUnderRaceDetector(t)
-	cluster, bucket := startSmallCluster(t, harness.Options{ReplicaCount: 1},
-		fmt.Sprint("--memory=", memoryBytes), "--cache-size=128MiB")
+	t.Parallel()
+	cluster := harness.CreateCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 3, ReplicaCount: 1,
+		Arguments: map[string][]string{"gateway": {fmt.Sprint("--memory=", memoryBytes), "--cache-size=128MiB"}},
+	})
+	moveStorageToMemory(t, cluster, 4<<30)
+	cluster.StartAll()
+	bucket := cluster.CreateBucket("photos")
 	cluster.LimitMemory("gateway-1", memoryBytes)
 	photo := bucket.PutRandomObject("photo", photoSize)
 	var finishers []func()
@@ -123,6 +131,25 @@ func TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed(t *testing.T) {
 	peakBytes := cluster.ReadPeakMemory("gateway-1")
 	t.Logf("peak resident memory: %d MiB", peakBytes>>20)
 	assert.Less(t, peakBytes, memoryBytes)
+}
+
+// moveStorageToMemory puts the directories of the metadata and data nodes on a tmpfs, if that has freeBytes. On one
+// disk with a gateway's spool, their reads and syncs wait for its writeback, which can outlast their timeouts.
+func moveStorageToMemory(t *testing.T, cluster *harness.Cluster, freeBytes uint64) {
+	var fileSystem unix.Statfs_t
+	if unix.Statfs("/dev/shm", &fileSystem) != nil || fileSystem.Bavail*uint64(fileSystem.Bsize) < freeBytes {
+		return
+	}
+	for _, name := range append(cluster.ListNames(harness.RoleMeta), cluster.ListNames(harness.RoleData)...) {
+		directory, err := os.MkdirTemp("/dev/shm", "photostore-test-")
+		require.NoError(t, err)
+		t.Cleanup(func() {
+			cluster.KillAll()
+			assert.NoError(t, os.RemoveAll(directory))
+		})
+		require.NoError(t, os.RemoveAll(cluster.Dev.GetNodeDirectory(name)))
+		require.NoError(t, os.Symlink(directory, cluster.Dev.GetNodeDirectory(name)))
+	}
 }
 
 func countRefusals(cluster *harness.Cluster) map[string]float64 {

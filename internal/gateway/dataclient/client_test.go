@@ -123,14 +123,13 @@ func TestWaitsForAWritablePartition(t *testing.T) {
 	cluster.writeText(t, client, "hello")
 }
 
-func TestPassesOverloadOnWithoutRepeatedWrites(t *testing.T) {
+func TestWriteFailsWithTheOverloadOfItsNodes(t *testing.T) {
 	cluster := startFakeCluster(t, 12)
 	for _, node := range cluster.nodes {
 		node.failure.Store(model.Errorf(model.CodeOverloaded, "the queue is full"))
 	}
 	_, err := cluster.newClient(0).WriteBlob(t.Context(), testLabel, buffer.Wrap([]byte("hello")))
 	assert.Equal(t, model.CodeOverloaded, model.CodeOf(err))
-	assert.LessOrEqual(t, cluster.countCalls(), int64(maxActiveAttempts*testReplicaCount))
 }
 
 func TestServesWholeBlobsAndRangesFromTheCache(t *testing.T) {

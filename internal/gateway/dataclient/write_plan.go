@@ -183,7 +183,8 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 	if isBlocked {
 		attemptLimit = maxBlockedAttempts
 	}
-	if !isNewestLate || len(p.active) >= attemptLimit || now-p.startedAt < minWriteHedgeDelay {
+	isOverloaded := p.overloadedCount >= maxOverloadedAttempts
+	if !isNewestLate || isOverloaded || len(p.active) >= attemptLimit || now-p.startedAt < minWriteHedgeDelay {
 		return nil
 	}
 	partition, penalty := p.selector.choosePartition(now, placementMap, lateNodes)

@@ -205,3 +205,30 @@ func TestWriteIsNotHedgedBehindALongQueueThatAdvances(t *testing.T) {
 		}
 	}
 }
+
+// The clock is simulated, because a refusal that takes long is rightly hedged. No write follows the last refusal.
+func TestPassesOverloadOnWithoutRepeatedWrites(t *testing.T) {
+	placementMap, _ := startFakeCluster(t, 12).RefreshMap(t.Context())
+	for _, refusalDelay := range []time.Duration{time.Millisecond, 100 * time.Millisecond, time.Second} {
+		random := rand.New(rand.NewPCG(1, 1))
+		selector := NewNodeSelector(Randomness{DrawIndex: random.IntN, FillBytes: func([]byte) {}}, func(string) {}, nil)
+		plan, callsByEnd := selector.PlanWrite(0, model.BlobRef{Size: 5}), map[time.Duration][]WriteCall{}
+		var step WriteStep
+		var callCount, refusalCount int
+		for now := time.Duration(0); step.Err == nil; now += time.Millisecond {
+			for _, call := range callsByEnd[now] {
+				plan.RecordOutcome(now, call, model.Ack{}, model.Errorf(model.CodeOverloaded, "the queue is full"))
+				refusalCount++
+			}
+			step = plan.Advance(now, placementMap, 1)
+			callsByEnd[now+refusalDelay], callCount = step.Calls, callCount+len(step.Calls)
+			if refusalCount >= maxOverloadedAttempts*testReplicaCount {
+				assert.Empty(t, step.Calls, "refusals take %s", refusalDelay)
+			}
+		}
+		assert.Equal(t, model.CodeOverloaded, model.CodeOf(step.Err))
+		if refusalDelay < minWriteHedgeDelay {
+			assert.Equal(t, maxOverloadedAttempts*testReplicaCount, callCount)
+		}
+	}
+}
