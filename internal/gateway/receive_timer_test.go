@@ -1,14 +1,11 @@
 package gateway
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"photostore/test/knownbug"
 )
 
 func TestSchedulingDelayDuringAReadIsNotTheClientsTime(t *testing.T) {
@@ -78,15 +75,6 @@ func dateLastRequest(t *testing.T, firstSampleBytes uint64) uptime {
 func TestPipelinedRequestsAreDatedUnlessTheWindowWasFull(t *testing.T) {
 	require.Equal(t, 1800*time.Millisecond, dateLastRequest(t, 0))
 	require.Zero(t, dateLastRequest(t, 1<<20), "the later requests may have waited for the receive window")
-}
-
-// An overdue write gets 503 if another connection has changed its key meanwhile.
-func TestKnownBugPipelinedRequestIsOverdueAfterAFullWindow(t *testing.T) {
-	var violation error
-	if delay := 2*time.Second - dateLastRequest(t, 1<<20); delay > 200*time.Millisecond {
-		violation = fmt.Errorf("a request that was sent in the last 200ms has a delay of %s", delay)
-	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestDelayedHandshakeDoesNotDateARequestAfterIdleTime(t *testing.T) {

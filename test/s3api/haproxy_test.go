@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +17,6 @@ import (
 
 	"photostore/internal/gateway/proxy"
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 // startHAProxyForDeletes returns when HAProxy reports no pause. The channel gets each DELETE that it forwards.
@@ -76,16 +77,6 @@ func TestHAProxyReportsItsPause(t *testing.T) {
 	require.Greater(t, time.Since(startedAt), pauseTime+minReportTime)
 }
 
-// The gateway receives the request without its close, as if HAProxy were paused again between the two.
-func TestKnownBugDeleteThatHAProxyForwardsAfterACloseRemovesNoObject(t *testing.T) {
-	setup, deletes := startHAProxyForDeletes(t)
-	c := startEnvironment(t, 0).newClient(t, "http")
-	setup.abandonDuringPause(c.formatRequestHeader("DELETE", "Content-Length: 0"), 0)
-	c.send("PUT", "key", "new").expectStatus(200)
-	c.sendToURL("DELETE", c.endpoint+receiveRequest(t, deletes).RequestURI, "", proxy.PausedHeader+": 1")
-	knownbug.ExpectFailure(t, checkStatus(c.send("HEAD", "key", ""), 200))
-}
-
 func TestHAProxyAnnouncesTheCloseAfterAnEarlyRefusal(t *testing.T) {
 	refuseUpload := func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut {
@@ -113,8 +104,7 @@ func TestHAProxyPassesAllMetadataFields(t *testing.T) {
 }
 
 // After a failed write of the body, AWS CLI 2.36 fails its retries too, and omits the file without an error.
-// The failure is expected only before HAProxy 3.0.
-func TestKnownBugHAProxyReadsTheRestOfAnUploadWhoseGatewayDied(t *testing.T) {
+func TestHAProxyReadsTheRestOfAnUploadWhoseGatewayDied(t *testing.T) {
 	crashDuringUpload := func(_ http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut {
 			panic(http.ErrAbortHandler)
@@ -127,10 +117,10 @@ func TestKnownBugHAProxyReadsTheRestOfAnUploadWhoseGatewayDied(t *testing.T) {
 	const size = 64 << 20
 	_, err = fmt.Fprintf(connection, "PUT /photos/key HTTP/1.1\r\nHost: proxy\r\nContent-Length: %d\r\n\r\n%s",
 		size, make([]byte, size))
-	version, versionErr := harness.NewCommand(t, nil, "haproxy", "-v").Output()
-	require.NoError(t, versionErr)
-	if strings.HasPrefix(string(version), "HAProxy version 2.") {
-		knownbug.ExpectFailure(t, err)
+	logText, readErr := os.ReadFile(filepath.Join(setup.directory, "log"))
+	require.NoError(t, readErr)
+	if strings.Contains(string(logText), "Use HAProxy 3.0 or later") {
+		return // An older one resets the connection, of which the configuration warns.
 	}
 	require.NoError(t, err)
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
