@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	uploadFields            = "PUT / HTTP/1.1\r\nHost: gateway\r\nContent-Length: 2\r\n" + proxy.ConfirmUploadHeader + ": 1\r\n"
+	uploadFields = "PUT / HTTP/1.1\r\nHost: gateway\r\nContent-Length: 2\r\n" +
+		proxy.ConfirmUploadHeader + ": 1\r\n"
 	keptUploadHeader        = uploadFields + "\r\n"
 	unconfirmedUploadHeader = uploadFields + "Connection: close\r\n\r\n"
 )
@@ -114,7 +115,7 @@ func TestRequestOverTheConnectionLimitWaitsDuringAConfirmation(t *testing.T) {
 
 func TestReusedConnectionConfirmsTwiceAndStaysOpen(t *testing.T) {
 	var endedCount atomic.Int32
-	gateway := startServer(t, Config{}, func(writer http.ResponseWriter, request *http.Request) {
+	gateway := startServer(t, Config{}, func(_ http.ResponseWriter, request *http.Request) {
 		if _, err := io.Copy(io.Discard, request.Body); err == nil {
 			endedCount.Add(1)
 		}

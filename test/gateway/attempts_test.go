@@ -69,7 +69,9 @@ func TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient(t *testing.T) 
 	require.Equal(t, http.StatusNoContent, sendRequest("gateway-1", http.MethodDelete, "retried", otherClient, now, nil))
 	time.Sleep(2 * metaclient.MaxUndetectedDelay)
 	require.Equal(t, http.StatusServiceUnavailable, sendPut(now.Add(-3*time.Second)))
-	require.Equal(t, http.StatusOK, sendPut(now.Add(-2*time.Second)))
+	time.Sleep(time.Second)
+	require.Equal(t, http.StatusServiceUnavailable, sendPut(now.Add(-2*time.Second)), "the retry had the same date")
+	require.Equal(t, http.StatusOK, sendPut(now.Add(-time.Second)))
 
 	// The time for which the client is still sending moves the cutoff.
 	signedAt := time.Now().Add(-time.Minute)

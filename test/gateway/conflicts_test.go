@@ -126,7 +126,8 @@ func TestLargePutTakesEffectBeforeAChangeOfTagsUnlessItWasRead(t *testing.T) {
 	for key, read := range map[string]func(key string, content []byte){
 		"unread": nil, "downloaded": bucket.RequireObject,
 		"listed": func(key string, _ []byte) {
-			_, err := bucket.Client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &bucket.Name, Prefix: &key})
+			_, err := bucket.Client.ListObjectsV2(t.Context(),
+				&s3.ListObjectsV2Input{Bucket: &bucket.Name, Prefix: &key})
 			require.NoError(t, err)
 		},
 	} {
@@ -154,7 +155,8 @@ func TestLargePutTakesEffectBeforeAChangeOfTagsUnlessItWasRead(t *testing.T) {
 			require.ErrorContains(t, err, "would undo a newer one", key)
 		}
 		bucket.RequireObject(key, content)
-		tagging, err := bucket.Client.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{Bucket: &bucket.Name, Key: &key})
+		tagging, err := bucket.Client.GetObjectTagging(t.Context(),
+			&s3.GetObjectTaggingInput{Bucket: &bucket.Name, Key: &key})
 		require.NoError(t, err)
 		require.Equal(t, tags, tagging.TagSet)
 	}

@@ -69,7 +69,8 @@ func startNginxWithFaultyLink(t *testing.T, gatewayFlags ...string) (proxySetup,
 			go link.relayConnection(t.Context(), connection)
 		}
 	}()
-	require.Equal(t, http.StatusNoContent, setup.sendInOneWrite(c.formatRequestHeader("DELETE", "Content-Length: 0")).status)
+	response := setup.sendInOneWrite(c.formatRequestHeader("DELETE", "Content-Length: 0"))
+	require.Equal(t, http.StatusNoContent, response.status)
 	return setup, link, c
 }
 

@@ -24,6 +24,8 @@ import (
 	"photostore/test/harness"
 )
 
+const unsizedWrite = "PUT /photos/key HTTP/1.1\r\nHost: proxy\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n"
+
 // listWrites returns requests for target, with sizes on both sides of nginx's buffers.
 func listWrites(target string) []string {
 	const format = "%s %s HTTP/1.1\r\nHost: proxy\r\n%s\r\n%s"
@@ -39,8 +41,7 @@ func listWrites(target string) []string {
 }
 
 func TestNginxSendsNoWriteTwice(t *testing.T) {
-	const unsized = "PUT /photos/key HTTP/1.1\r\nHost: proxy\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n"
-	for index, request := range append(listWrites("/photos/key"), unsized) {
+	for index, request := range append(listWrites("/photos/key"), unsizedWrite) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			var receivedCount atomic.Int32
 			crashAfterCommit := func(_ http.ResponseWriter, request *http.Request) {
@@ -164,7 +165,8 @@ func TestNginxKeysHaveTheHashOfTheirServers(t *testing.T) {
 					key = strings.NewReplacer("$1", host, "$2", port).Replace(entry[2])
 				}
 			}
-			require.Equal(t, crc32.ChecksumIEEE([]byte(host+"\x00"+port+"\x00\x00\x00\x00")), crc32.ChecksumIEEE([]byte(key)))
+			position := crc32.ChecksumIEEE([]byte(host + "\x00" + port + "\x00\x00\x00\x00"))
+			require.Equal(t, position, crc32.ChecksumIEEE([]byte(key)))
 		}
 	}
 }
@@ -183,8 +185,7 @@ func TestNginxSendsWritesToTheOnlyRunningGateway(t *testing.T) {
 		}
 		return setup.configureNginx()
 	}, nil, readBody)
-	const unsized = "PUT /photos/key HTTP/1.1\r\nHost: proxy\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n"
-	for _, request := range append(listWrites("/photos/key"), unsized, "GET /photos/key HTTP/1.1\r\nHost: proxy\r\n\r\n") {
+	for _, request := range append(listWrites("/photos/key"), unsizedWrite, "GET / HTTP/1.1\r\nHost: proxy\r\n\r\n") {
 		require.Equal(t, http.StatusOK, setup.sendInOneWrite(request).status)
 	}
 }

@@ -19,6 +19,7 @@ type ResolveResult struct {
 // GetResolveResult returns the fields that answer a ResolveQuery.
 func (r *QueryResult) GetResolveResult() ResolveResult {
 	return ResolveResult{
-		Error: r.Error, Object: r.Object, Bucket: r.Bucket, AccessKey: r.AccessKey, OvertakenUploads: r.OvertakenUploads,
+		Error: r.Error, Object: r.Object, Bucket: r.Bucket, AccessKey: r.AccessKey,
+		OvertakenUploads: r.OvertakenUploads,
 	}
 }

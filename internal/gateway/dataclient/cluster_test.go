@@ -164,13 +164,6 @@ func (c *fakeCluster) freezeNode(t *testing.T, id model.NodeID) (resume func()) 
 	return resume
 }
 
-func (c *fakeCluster) countCalls() (callCount int64) {
-	for _, node := range c.nodes {
-		callCount += node.callCount.Load()
-	}
-	return callCount
-}
-
 // writeText requires that the acknowledgements satisfy invariant I1 and that the owners hold the blob.
 func (c *fakeCluster) writeText(t *testing.T, client *Client, text string) model.BlobRef {
 	stored, err := client.WriteBlob(t.Context(), testLabel, buffer.Wrap([]byte(text)))

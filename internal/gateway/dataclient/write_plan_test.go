@@ -211,7 +211,8 @@ func TestPassesOverloadOnWithoutRepeatedWrites(t *testing.T) {
 	placementMap, _ := startFakeCluster(t, 12).RefreshMap(t.Context())
 	for _, refusalDelay := range []time.Duration{time.Millisecond, 100 * time.Millisecond, time.Second} {
 		random := rand.New(rand.NewPCG(1, 1))
-		selector := NewNodeSelector(Randomness{DrawIndex: random.IntN, FillBytes: func([]byte) {}}, func(string) {}, nil)
+		randomness := Randomness{DrawIndex: random.IntN, FillBytes: func([]byte) {}}
+		selector := NewNodeSelector(randomness, func(string) {}, nil)
 		plan, callsByEnd := selector.PlanWrite(0, model.BlobRef{Size: 5}), map[time.Duration][]WriteCall{}
 		var step WriteStep
 		var callCount, refusalCount int

@@ -32,6 +32,8 @@ func TestAttemptRule(t *testing.T) {
 	t.Parallel()
 	prompt := buildLateAttempt()
 	prompt.Lateness.MinRetryAge = time.Hour.Milliseconds()
+	held := buildLateAttempt()
+	held.Lateness.MinRetryAge = -time.Second.Milliseconds() // The fixture's clock stands still.
 	for name, test := range map[string]struct {
 		committed, arriving indexcmd.Attempt
 		keepsKey, isRefused bool
@@ -68,6 +70,9 @@ func TestAttemptRule(t *testing.T) {
 			committed: indexcmd.Attempt{SignedAt: 11}, arriving: buildLateAttempt(), keepsKey: true,
 		},
 		"identical command just before the arrival": {committed: indexcmd.Attempt{SignedAt: 11}, arriving: prompt},
+		"identical retry of the same second": {
+			committed: indexcmd.Attempt{SignedAt: 10}, arriving: held, isRefused: true,
+		},
 		"identical command of the same second": {
 			committed: indexcmd.Attempt{SignedAt: 10}, arriving: buildLateAttempt(),
 		},

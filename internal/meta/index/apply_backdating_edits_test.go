@@ -19,11 +19,13 @@ func beginEditedPut(t *testing.T, versioning model.Versioning) *overtakenPut {
 }
 
 func (p *overtakenPut) buildTagEdit() indexcmd.Command {
-	return indexcmd.Command{UpdateObject: &indexcmd.UpdateObject{Target: p.upload.Target, SetTags: true, Tags: editedTags}}
+	update := indexcmd.UpdateObject{Target: p.upload.Target, SetTags: true, Tags: editedTags}
+	return indexcmd.Command{UpdateObject: &update}
 }
 
 func (p *overtakenPut) editACL() {
-	p.requireCommit(indexcmd.Command{UpdateObject: &indexcmd.UpdateObject{Target: p.upload.Target, IsPublic: new(false)}})
+	update := indexcmd.UpdateObject{Target: p.upload.Target, IsPublic: new(false)}
+	p.requireCommit(indexcmd.Command{UpdateObject: &update})
 }
 
 func (p *overtakenPut) requireCurrent(tags []model.Pair, isPublic bool) {
@@ -80,7 +82,8 @@ func TestPutCannotPrecedeEditsOnceItsAbsenceWasSeen(t *testing.T) {
 	}
 	for name, observe := range map[string]func(*overtakenPut){
 		"lookup": func(p *overtakenPut) {
-			forbid(p, p.query(indexquery.Query{Resolve: &indexquery.ResolveQuery{Bucket: "photos", Key: "video"}}).OvertakenUploads)
+			query := indexquery.ResolveQuery{Bucket: "photos", Key: "video"}
+			forbid(p, p.query(indexquery.Query{Resolve: &query}).OvertakenUploads)
 		},
 		"listing": func(p *overtakenPut) {
 			query := indexquery.ListObjectsQuery{Range: indexquery.ListRange{Bucket: p.bucket, Limit: 10}}

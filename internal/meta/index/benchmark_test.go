@@ -46,7 +46,8 @@ func BenchmarkApply(b *testing.B) {
 				batch := f.buildBatch()
 				batch.Session, batch.Sequence, batch.AckedSequence = 1, sequence+1, sequence
 				for range batchSize {
-					put := f.buildPut(bucket, fmt.Sprintf("users/%016x/%016x.jpg", f.random.Uint64(), f.random.Uint64()))
+					key := fmt.Sprintf("users/%016x/%016x.jpg", f.random.Uint64(), f.random.Uint64())
+					put := f.buildPut(bucket, key)
 					if load.isSigned {
 						put.Attempt = &indexcmd.Attempt{
 							Scopes: []uint64{f.random.Uint64()}, SignedAt: 1_800_000_000,

@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"time"
+
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
@@ -11,8 +13,8 @@ import (
 //
 //  1. A higher attempt of the same SDK call has been applied. No clock takes part.
 //  2. The client has changed the target with a request that it signed after it can have given up this one.
-//  3. The client has committed an identical command with a later date, well before this one arrived, and the
-//     target has changed since. That is the retry of a client that numbers no attempts.
+//  3. The client has committed an identical command that it signed no earlier, the target has changed since, and
+//     this one has arrived too long after it for a prompt request. That was the retry of a client that numbers none.
 //
 // Only the dates of one client are compared, so its clock may be wrong. Cases 2 and 3 apply only to a command
 // with an indexcmd.Lateness, so another host with a fast clock behind the same address cannot cause them.
@@ -90,17 +92,24 @@ func (t *Transaction) findIdenticalRetry(attempt *indexcmd.Attempt) (retryIndex 
 	if lateness == nil {
 		return 0, nil
 	}
+	considerRetry := func(change rows.SignedChange, minAge int64) {
+		isRetry := change.Index != 0 && change.Fingerprint == attempt.Fingerprint && t.batch.time-change.Time >= minAge
+		if isRetry && (retryIndex == 0 || change.Index < retryIndex) {
+			retryIndex = change.Index
+		}
+	}
+	own := rows.SignedChange{SignedAt: attempt.SignedAt, Fingerprint: attempt.Fingerprint}
 	previous, current := t.getAttemptPeriods()
 	for period := previous; period <= current; period++ {
 		for _, scope := range lateness.Scopes {
+			// With an equal date, this request may have been signed almost a second later.
+			considerRetry(t.ReadSignedChange(period, scope, own), lateness.MinRetryAge+time.Second.Milliseconds())
 			for change := range t.ScanSignedChanges(period, scope, attempt.SignedAt) {
 				if change.SignedAt > lateness.LastConcurrentDate {
 					return 0, indexcmd.ErrSuperseded
 				}
-				isRetry := change.Fingerprint == attempt.Fingerprint && t.batch.time-change.Time >= lateness.MinRetryAge
-				if isRetry && (retryIndex == 0 || change.Index < retryIndex) {
-					retryIndex = change.Index
-				}
+				considerRetry(change, lateness.MinRetryAge)
+				t.batch.work++
 			}
 		}
 	}

@@ -38,16 +38,29 @@ func (r *Reader) ScanSignedChanges(period, scope uint64, signedAt uint32) func(y
 		lower := SignedChange{SignedAt: signedAt + 1}.EncodeKey(period, scope)
 		for key, value := range r.ScanRange(lower, ComputePrefixEnd(prefix)) {
 			suffix := key[len(prefix):]
-			index, rest := r.DecodeUvarint(value)
-			timestamp, _ := r.DecodeUvarint(rest)
-			if !yield(SignedChange{
+			change := SignedChange{
 				SignedAt: binary.BigEndian.Uint32(suffix), Fingerprint: binary.BigEndian.Uint32(suffix[4:]),
-				Index: model.LogIndex(index), Time: int64(timestamp),
-			}) {
+			}
+			if !yield(r.decodeSignedChange(change, value)) {
 				return
 			}
 		}
 	}
+}
+
+// ReadSignedChange completes the row that has the SignedAt and the Fingerprint of key. Without one, Index is zero.
+func (r *Reader) ReadSignedChange(period, scope uint64, key SignedChange) SignedChange {
+	if value := r.Get(key.EncodeKey(period, scope)); value != nil {
+		return r.decodeSignedChange(key, value)
+	}
+	return key
+}
+
+func (r *Reader) decodeSignedChange(change SignedChange, value []byte) SignedChange {
+	index, rest := r.DecodeUvarint(value)
+	timestamp, _ := r.DecodeUvarint(rest)
+	change.Index, change.Time = model.LogIndex(index), int64(timestamp)
+	return change
 }
 
 // Retry is a row of TableRetry: the highest attempt of an SDK call, if that is not the first.
