@@ -35,6 +35,7 @@ func (c *openCommand) Run(ctx context.Context) error {
 		update = &indexcmd.UpdateSettings{AdmittedAccessKey: &c.Key}
 		message = "Only the access key " + c.Key + " is admitted. Next, make your changes, and run `photostore open`."
 	}
+	client.AcceptPendingCommits() // The data nodes may start later. A loss only closes the cluster again.
 	if _, err := client.Commit(ctx, indexcmd.Command{UpdateSettings: update}); err != nil {
 		return err
 	}

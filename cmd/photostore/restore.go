@@ -46,6 +46,7 @@ func (f *lineageFlags) reportNewLineage(ctx context.Context) error {
 	}
 	defer client.Close()
 	if f.Open {
+		client.AcceptPendingCommits()
 		command := indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{Open: true}}
 		if _, err := client.Commit(ctx, command); err != nil {
 			return fmt.Errorf("the index is restored, but may still be closed; run `photostore open`: %w", err)

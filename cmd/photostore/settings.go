@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -19,9 +20,17 @@ func (c *adminFlags) updateSettings(ctx context.Context, update *indexcmd.Update
 	}
 	defer client.Close()
 	if update != nil {
+		// An operator who has stopped the data nodes to end their work must be able to change it before they start.
+		if update.RepairDelay == nil && update.GCGrace == nil {
+			client.AcceptPendingCommits()
+		}
 		if _, err := client.Commit(ctx, indexcmd.Command{UpdateSettings: update}); err != nil {
 			return err
 		}
+	}
+	if client.HasPendingCommit() {
+		fmt.Fprintln(os.Stderr, "The change is pending: the data nodes receive it first when they return.")
+		return nil
 	}
 	status, err := requestStatus(ctx, client)
 	if err != nil {

@@ -42,7 +42,6 @@ func TestKnownBugFormerGroupServesNothingAfterAnAbandonedRestore(t *testing.T) {
 	cluster.RollBackDisk("meta-1", formerDisk)
 	cluster.Start("meta-1")
 	cluster.WaitForReadiness("meta-1")
-	waitForHistories(t, cluster, "leader", 1)
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 	defer cancel()
 	_, violation := bucket.GetObject(ctx, "kept")

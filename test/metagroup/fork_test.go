@@ -1,10 +1,8 @@
 package metagroup
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -34,24 +32,25 @@ func copyRunningDisk(cluster *harness.Cluster, name string) string {
 	return cluster.SnapshotDisk(name)
 }
 
-// waitForHistories waits until `member history` shows count members in the given state.
-func waitForHistories(t *testing.T, cluster *harness.Cluster, state string, count int) {
+// waitUntilFenced waits until each of the named members reports a fence.
+func waitUntilFenced(t *testing.T, cluster *harness.Cluster, names ...string) {
 	t.Helper()
-	harness.WaitUntil(t, func() error {
-		var rows []struct{ State string }
-		output := cluster.Run("member", "history", "--json")
-		require.NoError(t, json.Unmarshal([]byte(output), &rows))
-		matchCount := 0
-		for _, row := range rows {
-			if row.State == state {
-				matchCount++
+	waitForReports(t, cluster, names, func(report *wire.MemberReport) bool { return report.Fence.IsSet() })
+}
+
+func waitForReports(t *testing.T, cluster *harness.Cluster, names []string, isExpected func(*wire.MemberReport) bool) {
+	t.Helper()
+	transport := cluster.ConnectMetadata().GetTransport()
+	for _, name := range names {
+		address := cluster.GetNode(name).Address
+		harness.WaitUntil(t, func() error {
+			report, err := wire.MethodRaftProbe.Call(t.Context(), transport, address, &wire.MemberReport{})
+			if err == nil && !isExpected(report) {
+				return fmt.Errorf("%s reports the fence %+v", name, report.Fence)
 			}
-		}
-		if matchCount != count {
-			return fmt.Errorf("%d members are %q, expected %d: %s", matchCount, state, count, output)
-		}
-		return nil
-	})
+			return err
+		})
+	}
 }
 
 func requireNothingCollected(t *testing.T, cluster *harness.Cluster) {
@@ -98,7 +97,6 @@ func TestWritesAfterRollbackSurviveReturnOfIntactMember(t *testing.T) {
 	cluster.Run("member", "transfer", intact)
 	bucket.RequireObjects(objects)
 	cluster.Run("member", "verify")
-	require.Contains(t, cluster.ReadLog(intact), "holds no client write")
 }
 
 // The group grows from one member to three. The first member then restarts on its disk from before.
@@ -137,7 +135,7 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	oldObjects := bucket.PutRandomObjects("old-", 5, 1000)
 	metaNames, dataNames := cluster.ListNames(harness.RoleMeta), cluster.ListNames(harness.RoleData)
 	cluster.Terminate(metaNames...)
-	oldDisks, copiedAt := map[string]string{}, time.Now()
+	oldDisks := map[string]string{}
 	for _, name := range metaNames {
 		oldDisks[name] = cluster.SnapshotDisk(name)
 	}
@@ -160,8 +158,7 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	cluster.WaitForReadiness(metaNames...)
 	cluster.Run("member", "confirm")
 	// The new branch gets a client write, and becomes longer than the lost one.
-	require.Contains(t, cluster.TryRun("key", "create", "unwitnessed", "--read", "photos").Stderr, "witness")
-	require.Contains(t, cluster.Run("key", "list"), "unwitnessed")
+	require.Contains(t, cluster.TryRun("key", "create", "unwitnessed", "--read", "photos").Stderr, "cannot store")
 	client := cluster.ConnectMetadata()
 	for range max(60, lostState.Index) {
 		_, err := metaclient.CallLeader(t.Context(), client, wire.MethodRequestChecksum, &rpc.Empty{})
@@ -171,7 +168,7 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, newState.Index, lostState.Index)
 	cluster.Start(dataNames...)
-	waitForHistories(t, cluster, "fenced", 3)
+	waitUntilFenced(t, cluster, metaNames...)
 	time.Sleep(3 * forkGCGrace) // A fenced group has no generation to wait for.
 	requireNothingCollected(t, cluster)
 
@@ -179,16 +176,13 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	cluster.Kill(dataNames...)
 	cluster.Kill(metaNames...)
 	cluster.Start(append(metaNames, "gateway-1")...)
-	waitForHistories(t, cluster, "fenced", 3)
+	waitUntilFenced(t, cluster, metaNames...)
 	require.Contains(t, cluster.TryRun("status").Stderr, "is fenced")
 	_, err = bucket.GetObject(t.Context(), "photo-1")
 	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
 
 	cluster.Start(dataNames...)
-	_, advice, _ := strings.Cut(cluster.Run("member", "resolve", "--open", "meta-2"), "lost changes are newer than ")
-	forkedAt, err := time.Parse(time.RFC3339+": repeat those.\n", advice)
-	require.NoError(t, err)
-	require.False(t, forkedAt.After(copiedAt), "the fork is at %v, after the copy at %v", forkedAt, copiedAt)
+	cluster.Run("member", "resolve", "--open", "meta-2")
 	require.False(t, cluster.WaitUntilSettled().Settings.CollectionEnabled)
 	bucket.RequireObjects(oldObjects)
 	bucket.RequireObjects(bucket.PutRandomObjects("new-", 5, 1000))

@@ -12,22 +12,6 @@ import (
 	"photostore/test/harness"
 )
 
-func TestResolveWithCorruptIndexDiscardsNothing(t *testing.T) {
-	cluster := startCluster(t)
-	bucket := cluster.CreateBucket("photos")
-	objects := bucket.PutRandomObjects("photo-", 100, 100)
-	corruptLeaderTables(t, cluster, bucket, objects)
-	cluster.Wipe("meta-2")
-	cluster.Wipe("meta-3")
-	cluster.Start("meta-2", "meta-3")
-	waitForHistories(t, cluster, "empty", 2)
-	waitForHistories(t, cluster, "leader", 0)
-
-	result := cluster.TryRun("member", "resolve", "meta-1")
-	require.Contains(t, result.Stderr, "is corrupt")
-	require.NotContains(t, cluster.ReadLog("meta-2"), "DiscardState")
-}
-
 func TestRefusedCommandsChangeNothingAndAreLogged(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})

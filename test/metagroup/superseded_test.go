@@ -1,8 +1,6 @@
 package metagroup
 
 import (
-	"errors"
-	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
@@ -11,7 +9,6 @@ import (
 
 	"photostore/internal/cluster/wire"
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 // restoreWithoutMajority pauses meta-1 and meta-2, restores meta-3 as a group of one, and deletes the key "deleted".
@@ -40,17 +37,7 @@ func waitUntilSuperseded(t *testing.T, cluster *harness.Cluster, names ...string
 
 func waitForFenceState(t *testing.T, cluster *harness.Cluster, isSuperseded bool, names ...string) {
 	t.Helper()
-	transport := cluster.ConnectMetadata().GetTransport()
-	for _, name := range names {
-		address := cluster.GetNode(name).Address
-		harness.WaitUntil(t, func() error {
-			report, err := wire.MethodRaftProbe.Call(t.Context(), transport, address, &wire.MemberReport{})
-			if err == nil && report.Fence.IsSuperseded != isSuperseded {
-				return fmt.Errorf("Fence.IsSuperseded of %s is not %t", name, isSuperseded)
-			}
-			return err
-		})
-	}
+	waitForReports(t, cluster, names, func(report *wire.MemberReport) bool { return report.Fence.IsSuperseded == isSuperseded })
 }
 
 func TestMajorityThatReturnsAfterARestoreFencesItself(t *testing.T) {
@@ -73,20 +60,13 @@ func TestMajorityThatReturnsAfterARestoreFencesItself(t *testing.T) {
 	waitUntilSuperseded(t, cluster, "meta-1", "meta-2")
 }
 
-// The two members and the gateway exchange the same messages as a group that has only lost its third member.
-func TestKnownBugReplacedMajorityServesWhileTheRestoredMemberIsDown(t *testing.T) {
+// Only the log nodes can tell the two members that they have not merely lost the third.
+func TestReplacedMajorityStopsWhileTheRestoredMemberIsDown(t *testing.T) {
 	cluster, bucket := restoreWithoutMajority(t)
 	cluster.Kill("meta-3")
 	cluster.Resume("meta-1", "meta-2")
 	cluster.Start("gateway-1")
-	var violation error
-	for deadline := time.Now().Add(time.Minute); violation == nil && time.Now().Before(deadline); {
-		if _, err := bucket.GetObject(t.Context(), "deleted"); err == nil {
-			violation = errors.New("the replaced group serves an object that the restored group has deleted")
-		}
-		time.Sleep(50 * time.Millisecond)
-	}
-	knownbug.ExpectFailure(t, violation)
+	requireUnavailable(t, bucket, "deleted")
 }
 
 // meta-3 misses the removal of meta-4, and meets the restored copy at that address before it meets a peer.

@@ -7,6 +7,8 @@ type Effect struct {
 	Key string
 	// IsGlobal means that any lookup can be affected.
 	IsGlobal bool
+	// ChangesUploads means that no lookup is affected, but a listing of uploads or parts.
+	ChangesUploads bool
 }
 
 // GetEffect is conservative: a command that it does not list is global.
@@ -17,8 +19,10 @@ func (c *Command) GetEffect() Effect {
 	switch {
 	case c.Maintenance != nil:
 		return c.Maintenance.getEffect()
-	case c.CreateUpload != nil, c.StageBlob != nil, c.PutPart != nil, c.AbortUpload != nil, c.MapChange != nil,
-		c.UpdateMirror != nil, c.SetLogNodes != nil, c.ForbidBackdating != nil:
+	case c.CreateUpload != nil, c.StageBlob != nil, c.PutPart != nil, c.AbortUpload != nil,
+		c.ForbidBackdating != nil:
+		return Effect{ChangesUploads: true}
+	case c.MapChange != nil, c.UpdateMirror != nil, c.SetLogNodes != nil, c.UpdateGateways != nil:
 		return Effect{}
 	}
 	return Effect{IsGlobal: true}
@@ -30,8 +34,9 @@ func (m *Maintenance) getEffect() Effect {
 		return Effect{Key: m.ExpireVersion.Target.Key}
 	case m.ExpireAttributes != nil:
 		return Effect{Key: m.ExpireAttributes.Target.Key}
-	case m.AdvanceClock != nil, m.PurgeBlobs, m.DropSession != 0, m.ExpireUpload != nil, m.CountUsage,
-		m.TrimChanges != nil,
+	case m.ExpireUpload != nil:
+		return Effect{ChangesUploads: true}
+	case m.AdvanceClock != nil, m.PurgeBlobs, m.DropSession != 0, m.CountUsage, m.TrimChanges != nil,
 		m.RecoveryLog != nil:
 		return Effect{}
 	}

@@ -13,6 +13,13 @@ type SetLogNodes struct {
 	Replaces model.LogIndex `cbor:"2,keyasint,omitempty"`
 }
 
+// ResetLogNodes gives up the log nodes on an operator's decision. It needs model.Format5.
+type ResetLogNodes struct {
+	// MayHaveLostChanges means that they may hold entries which this log lacks. The index then records
+	// model.Settings.PossibleLossAt, and turns collection off (invariant I10).
+	MayHaveLostChanges bool `cbor:"1,keyasint,omitempty"`
+}
+
 // LogNodes is the result of the last two SetLogNodes. It is replaced, never modified.
 type LogNodes struct {
 	// Current is in force after the entry at ChangedAt, which is zero before the first set.

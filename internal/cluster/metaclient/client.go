@@ -49,6 +49,8 @@ type Config struct {
 	IsBackground bool
 	// Operator is set by admin commands. See wire.CommitRequest.
 	Operator string
+	// IsInternal is set by the metadata leader. See wire.CommitRequest.
+	IsInternal bool
 	// MaxCachedDocumentBytes, unless zero, bounds the documents of the buckets that Resolve caches.
 	MaxCachedDocumentBytes int64
 	// Metrics may be nil.
@@ -65,11 +67,12 @@ type Client struct {
 	// minHedgeInterval is a lower bound on every hedge delay and on the interval between leader checks.
 	minHedgeInterval time.Duration
 	operator         string
+	isInternal       bool
 
 	// lastReadError is the failure of the last read that a member ended, or nil if that succeeded.
 	lastReadError atomic.Pointer[error]
-	// isWitnessOptional is set by AllowCommitsWithoutWitness.
-	isWitnessOptional atomic.Bool
+	// acceptsPending is set by AcceptPendingCommits, and hasPendingCommit by a response.
+	acceptsPending, hasPendingCommit atomic.Bool
 	// lastCommitError is that of the last attempt to commit a batch, or nil if it succeeded.
 	lastCommitError atomic.Pointer[error]
 
@@ -88,6 +91,7 @@ func New(config Config) *Client {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
 		operator:    config.Operator,
+		isInternal:  config.IsInternal,
 		transport:   rpc.NewClient(config.Credentials),
 		router:      newRouter(config.Addresses),
 		stop:        stop,

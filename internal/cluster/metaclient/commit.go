@@ -81,8 +81,12 @@ func (c *Client) CommitAllFor(
 	return results, nil
 }
 
-// AllowCommitsWithoutWitness sets wire.CommitRequest.IsWitnessOptional in all later commits.
-func (c *Client) AllowCommitsWithoutWitness() { c.isWitnessOptional.Store(true) }
+// AcceptPendingCommits sets wire.CommitRequest.AcceptsPending in all later commits. It suits the commands that an
+// operator needs while the data nodes are down, and whose loss does no harm.
+func (c *Client) AcceptPendingCommits() { c.acceptsPending.Store(true) }
+
+// HasPendingCommit reports whether a commit has succeeded that the data nodes had not stored.
+func (c *Client) HasPendingCommit() bool { return c.hasPendingCommit.Load() }
 
 func (c *Client) runCommits(ctx context.Context) {
 	c.commitPipeline.run(ctx, func() (func(), bool) {
@@ -103,7 +107,7 @@ func (c *Client) sendBatch(ctx context.Context, batch *CommitBatch) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request := wire.CommitRequest{Witness: c.GetState().Witness, Batch: codec.Marshal(built), Operator: c.operator}
-	request.IsWitnessOptional = c.isWitnessOptional.Load()
+	request.AcceptsPending, request.IsInternal = c.acceptsPending.Load(), c.isInternal
 	var response *wire.CommitResponse
 	attempts, err := c.retryOnLeader(ctx, func(ctx context.Context, address string) (err error) {
 		request.Timing = c.DescribeTiming(batch)
@@ -113,6 +117,7 @@ func (c *Client) sendBatch(ctx context.Context, batch *CommitBatch) {
 		response, err = wire.MethodCommit.Call(ctx, c.transport, address, &request)
 		if err == nil {
 			c.lastCommitError.Store(nil)
+			c.hasPendingCommit.CompareAndSwap(false, response.IsPending)
 		} else if ctx.Err() == nil {
 			c.lastCommitError.Store(new(err))
 		} else if lastErr := c.lastCommitError.Load(); lastErr != nil {

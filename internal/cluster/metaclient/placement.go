@@ -18,10 +18,15 @@ const mapFetchTimeout = 5 * time.Minute
 type cachedMap struct {
 	lineage      model.Lineage
 	placementMap *ring.Map
+	// isUnstored is that of wire.ReadResponse.
+	isUnstored bool
 }
 
 func (m *cachedMap) isCurrent(state *indexquery.State) bool {
-	return m.placementMap != nil && m.lineage == state.Lineage && m.placementMap.GetEpoch() >= state.Epoch
+	if m.placementMap == nil || m.lineage != state.Lineage {
+		return false
+	}
+	return m.placementMap.GetEpoch() == state.Epoch || (m.placementMap.GetEpoch() > state.Epoch && !m.isUnstored)
 }
 
 // GetMap returns the cached placement map, which is nil until the first one has arrived.
@@ -48,7 +53,7 @@ func (c *Client) fetchMap(ctx context.Context) (*cachedMap, error) {
 	cached := c.currentMap.Load()
 	for {
 		var since model.Epoch
-		if cached.placementMap != nil {
+		if cached.placementMap != nil && !cached.isUnstored {
 			since = cached.placementMap.GetEpoch()
 		}
 		response, err := c.read(ctx, []indexquery.Query{{MapSince: &since}}, maxHedgeDelay)
@@ -59,7 +64,7 @@ func (c *Client) fetchMap(ctx context.Context) (*cachedMap, error) {
 		if result.Error != nil {
 			return nil, result.Error
 		}
-		refreshed := &cachedMap{lineage: state.Lineage}
+		refreshed := &cachedMap{lineage: state.Lineage, isUnstored: response.IsUnstored}
 		switch {
 		case since == 0:
 			refreshed.placementMap, err = ring.LoadMap(result.Map)

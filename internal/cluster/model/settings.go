@@ -64,6 +64,9 @@ type Settings struct {
 	Format4Generation Generation `cbor:"231,keyasint,omitempty"`
 	// MaxRestoredNodeID is the highest node ID with which the current lineage began, or zero if that is unknown.
 	MaxRestoredNodeID NodeID `cbor:"412,keyasint,omitempty"`
+	// PossibleLossAt, unless zero, is when an operator started the group although a rollback was not ruled out.
+	// Turning collection on clears it. It is stored from Format5.
+	PossibleLossAt int64 `cbor:"500,keyasint,omitempty"`
 }
 
 // RestoreKind says how the current lineage began. The values are stored.

@@ -17,7 +17,8 @@
 //     that each member caches a different part of the index.
 //  3. A member answers its share at once from its applied state, and names the last applied entry
 //     A and the voters at A. It adds a Probe: its table's value for each hash.
-//  4. An answer is confirmed when a majority of the voters at A report no change to its key above A.
+//  4. An answer is confirmed when a majority of the voters at A report no change to its key above A. The
+//     member marks an answer whose key has a change that the recovery log has not stored. That one is not used.
 //  5. If that fails, the lookup is repeated with ReadIndex.
 //
 // # Why a confirmed answer is current

@@ -32,6 +32,8 @@ type Response struct {
 	Probe   Probe                      `cbor:"6,keyasint"`
 	// ClientCount is the number of gateways that have recently called this member.
 	ClientCount int `cbor:"7,keyasint,omitempty"`
+	// Unstored has the indexes of the Results that may show an entry which the recovery log has not stored yet.
+	Unstored []int `cbor:"500,keyasint,omitempty"`
 }
 
 // Probe bounds the last change in a voter's log to each of Request.Slots.

@@ -148,7 +148,7 @@ func (r *Round) appendDecisions(outcomes []Outcome, call *Call) []Outcome {
 		}
 		outcomes = slices.Grow(outcomes, len(call.positions)-offset)
 		outcome := Outcome{Position: position}
-		if confirmationCount >= majority {
+		if confirmationCount >= majority && !slices.Contains(answer.Unstored, offset) {
 			outcome.Result, outcome.State = &answer.Results[offset], &answer.State
 		}
 		outcomes = append(outcomes, r.decide(outcome))

@@ -25,12 +25,22 @@ type ChangeTable struct {
 	// globalChange is the last entry that can change every key.
 	globalChange atomic.Uint64
 	keyChanges   [slotCount]atomic.Uint64
+	// These tell a member which entry of its own view must be stored before it answers (package commit).
+	configChange, clientChange, controlChange atomic.Uint64
 }
 
 func raiseIndex(value *atomic.Uint64, index uint64) { value.Store(max(value.Load(), index)) }
 
 // RecordGlobalChange records that the entries up to index can change every key.
-func (t *ChangeTable) RecordGlobalChange(index uint64) { raiseIndex(&t.globalChange, index) }
+func (t *ChangeTable) RecordGlobalChange(index uint64) {
+	for _, value := range []*atomic.Uint64{&t.globalChange, &t.configChange, &t.clientChange, &t.controlChange} {
+		raiseIndex(value, index)
+	}
+}
+
+// RecordVoterChange records that the entries up to index can change the voters. They change no answer, but a probe
+// must report them as a change to every key.
+func (t *ChangeTable) RecordVoterChange(index uint64) { raiseIndex(&t.globalChange, index) }
 
 // RecordEffects records the effects of the commands in the log entry at index.
 func (t *ChangeTable) RecordEffects(index uint64, effects []indexcmd.Effect) {
@@ -40,8 +50,29 @@ func (t *ChangeTable) RecordEffects(index uint64, effects []indexcmd.Effect) {
 			t.RecordGlobalChange(index)
 		case effect.Key != "":
 			raiseIndex(&t.keyChanges[ComputeSlot(effect.Key)], index)
+			raiseIndex(&t.clientChange, index)
+		case effect.ChangesUploads:
+			raiseIndex(&t.clientChange, index)
+		default:
+			raiseIndex(&t.controlChange, index)
 		}
 	}
+}
+
+// FindKeyChange bounds the last entry that can change a lookup of key.
+func (t *ChangeTable) FindKeyChange(key string) model.LogIndex {
+	return max(t.GetConfigChange(), model.LogIndex(t.keyChanges[ComputeSlot(key)].Load()))
+}
+
+// GetConfigChange bounds the last change to a bucket, an access key or a setting.
+func (t *ChangeTable) GetConfigChange() model.LogIndex { return model.LogIndex(t.configChange.Load()) }
+
+// GetClientChange bounds the last change to those, to a key or to an upload.
+func (t *ChangeTable) GetClientChange() model.LogIndex { return model.LogIndex(t.clientChange.Load()) }
+
+// GetControlChange bounds the last change to anything but keys and uploads, such as the placement map and the floor.
+func (t *ChangeTable) GetControlChange() model.LogIndex {
+	return model.LogIndex(t.controlChange.Load())
 }
 
 // FindChanges returns the fields of a Probe for slots. The changes up to knownIndex are not listed.

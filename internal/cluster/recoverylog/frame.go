@@ -6,7 +6,12 @@
 // into segments, which are ordinary objects and lead back to a checkpoint of the index.
 package recoverylog
 
-import "photostore/internal/cluster/model"
+import (
+	"cmp"
+	"slices"
+
+	"photostore/internal/cluster/model"
+)
 
 // Epoch orders the cold starts and restores of a cluster. Terms only identify entries. The high 32 bits are a
 // counter, and the low 32 bits are random, so that two groups that start at once choose different epochs.
@@ -31,11 +36,22 @@ type FrameHeader struct {
 	Members []string `cbor:"8,keyasint,omitempty"`
 	// NewestSegment was committed at or before Previous. It is zero until the first checkpoint is complete.
 	NewestSegment SegmentRef `cbor:"9,keyasint,omitzero"`
+	// Acknowledged is empty, or has for each of Nodes the end of a frame of this epoch that it has synced, or zero.
+	Acknowledged []uint64 `cbor:"500,keyasint,omitempty"`
 }
 
-// Compare orders frames by epoch, and then by their last entry's index. The greatest one ends the log.
+// Compare orders frames by epoch, then by their ends, and then by their beginnings. The greatest one ends the log.
 func (h *FrameHeader) Compare(other *FrameHeader) int {
-	return h.GetPosition().Compare(other.GetPosition())
+	return cmp.Or(h.GetPosition().Compare(other.GetPosition()), cmp.Compare(h.Previous.Index, other.Previous.Index))
+}
+
+// FindAcknowledged returns a position that the tail file is known to have reached. Its index is zero if there is none.
+func (h *FrameHeader) FindAcknowledged(tail TailID) Position {
+	index := slices.IndexFunc(h.Nodes.Nodes, func(node Node) bool { return node.Tail == tail })
+	if index < 0 || index >= len(h.Acknowledged) {
+		return Position{}
+	}
+	return Position{Epoch: h.Epoch, Index: h.Acknowledged[index]}
 }
 
 // Frame is a run of consecutive committed entries.

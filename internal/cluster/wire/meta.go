@@ -16,7 +16,7 @@ var (
 	MethodRead = rpc.Method[ReadRequest, ReadResponse]{Name: "index.read"}
 	// MethodQuorumRead is answered by any voter at once. Its answers need a quorumread.Round's confirmation.
 	MethodQuorumRead = rpc.Method[quorumread.Request, quorumread.Response]{Name: "index.quorum"}
-	// MethodCommit is answered by the leader, after the batch has been applied.
+	// MethodCommit is answered by the leader, after the batch has been applied and stored (invariant I8).
 	MethodCommit = rpc.Method[CommitRequest, CommitResponse]{Name: "index.commit"}
 	// MethodInitialize creates a cluster. It is sent to one of the empty metadata nodes.
 	MethodInitialize = rpc.Method[InitializeRequest, rpc.Empty]{Name: "index.initialize"}
@@ -33,6 +33,8 @@ type ReadRequest struct {
 type ReadResponse struct {
 	State   indexquery.State         `cbor:"1,keyasint"`
 	Results []indexquery.QueryResult `cbor:"2,keyasint,omitempty"`
+	// IsUnstored marks a placement map that a recovery may take back. No later delta may be applied to it.
+	IsUnstored bool `cbor:"500,keyasint,omitempty"`
 }
 
 // CommitRequest carries an encoded Batch.
@@ -45,8 +47,10 @@ type CommitRequest struct {
 	Operator string `cbor:"20,keyasint,omitempty"`
 	// Timing is nil in a request of a release before 0.3.0.
 	Timing *arrivals.Timing `cbor:"45,keyasint"`
-	// IsWitnessOptional lets the batch of an admin command succeed although no data node stores its witness.
-	IsWitnessOptional bool `cbor:"150,keyasint,omitempty"`
+	// AcceptsPending lets the batch succeed although the data nodes cannot store it yet.
+	AcceptsPending bool `cbor:"150,keyasint,omitempty"`
+	// IsInternal marks a batch of the leader itself, which is answered as soon as it is applied.
+	IsInternal bool `cbor:"500,keyasint,omitempty"`
 }
 
 // CommitResponse carries an encoded BatchResult, and a state that includes the batch.
@@ -55,6 +59,8 @@ type CommitResponse struct {
 	Result []byte           `cbor:"2,keyasint"`
 	// LeaderTime is zero in a response of a release before 0.3.0.
 	LeaderTime arrivals.Instant `cbor:"45,keyasint"`
+	// IsPending means that the data nodes have not stored the batch. See CommitRequest.AcceptsPending.
+	IsPending bool `cbor:"500,keyasint,omitempty"`
 }
 
 // InitializeRequest names the first members of a new cluster and its first command.

@@ -221,6 +221,9 @@ func (r *Reconciler) writeCheckpoint(checkpoint Checkpoint) error {
 func (c *Checkpoint) recordState(state indexquery.State) {
 	if state.Cluster == c.ClusterID && state.Lineage == c.Lineage {
 		c.HighestIndex = max(c.HighestIndex, state.Index)
-		c.Witness = c.Witness.Merge(state.Witness)
+		// A restore may begin another group in the same lineage, whose log continues the former one.
+		if state.Witness.Index > c.Witness.Index {
+			c.Witness = state.Witness
+		}
 	}
 }

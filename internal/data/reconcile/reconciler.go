@@ -273,7 +273,7 @@ func (r *Reconciler) adoptEvents() {
 		r.checkpoint.FormerNumbering = r.checkpoint.GetFormerNumbering(r.state.Lineage)
 		r.checkpoint.NumberingHistory = r.checkpoint.GetNumberingHistory(r.state.Lineage)
 		// The restored index shares no history with the old one, so every blob is compared again.
-		r.checkpoint.Lineage, r.checkpoint.HighestIndex = r.state.Lineage, 0
+		r.checkpoint.Lineage, r.checkpoint.HighestIndex, r.checkpoint.Witness = r.state.Lineage, 0, model.Witness{}
 		r.checkpoint.SweptFloor, r.checkpoint.DeletionCursor = 0, r.state.Generation
 		r.collection = collectionState{}
 		r.checkpoint.NeedsSalvage = r.Store.GetUsage().Blobs > 0

@@ -1,8 +1,25 @@
-// Package commit decides when a metadata node may answer. It performs no I/O, starts no goroutine and reads no clock
-// of its own, so the simulation runs it unchanged.
+// Package commit decides when a metadata node may answer. It performs no I/O, starts no goroutine and has no clock
+// of its own, so package metanode and the simulation run the same code.
+//
+// # The invariant (I8)
+//
+// No response depends on an entry above the stored index: the end of the last frame of the recovery log that a write
+// quorum of log nodes has synced. The leader sends one frame at a time, and each holds only committed entries. So
+// nothing is ever truncated, and a frame whose last entry an elected leader lacks proves that disks were rolled back.
+//
+//   - A commit waits for its own entry, even if the index has refused it.
+//   - A read waits for the last entry in its view that can change its answer (reads.go).
+//   - A witness names only a stored entry, so each request's witness also tells its receiver what is stored.
+//
+// # Confirmation
+//
+// A member cannot tell from its disk whether it was rolled back. It answers only from a term that is confirmed, which
+// means that the log of the term's leader holds every stored entry. No member writes that to its disk.
+//
+//   - At a failover, the leader inherits the confirmation and the epoch from the voters that elected it (progress.go).
+//   - At a cold start, it seals the log nodes under a new epoch, and compares its log with their newest frame
+//     (search.go and leadership.go). It fences itself if its log lacks that frame.
+//   - A leader whose frame is refused has been overtaken by another seal. It ends its confirmation, and starts cold.
+//
+// While the index names no log nodes, as in format 4, witnesses take the place of frames (witnesses.go).
 package commit
-
-import "time"
-
-// TickInterval is the time between two calls of Core.Tick, or of Search.Advance.
-const TickInterval = 25 * time.Millisecond

@@ -194,7 +194,15 @@ func (s *Search) listAwaitedSets() []recoverylog.NodeSet {
 	return s.config.OwnSets
 }
 
-func (s *Search) hasAnswered(node recoverylog.Node) bool { return s.findAnswer(node.Tail) >= 0 }
+// hasAnswered is false for a node that lacks a frame which it is known to have synced. Its disk was rolled back.
+func (s *Search) hasAnswered(node recoverylog.Node) bool {
+	index, end := s.findAnswer(node.Tail), s.round.end
+	if index < 0 || end == nil {
+		return index >= 0
+	}
+	newest, synced := s.round.answers[index].Newest, end.FindAcknowledged(node.Tail)
+	return synced.Index == 0 || (newest != nil && newest.GetPosition().Compare(synced) >= 0)
+}
 
 // ListSilentNodes returns the sorted names of the log nodes of which the search needs some more.
 func (s *Search) ListSilentNodes() (names []string) {
@@ -264,7 +272,7 @@ func (s *Search) readPage(address string, cursor uint64) {
 
 func (s *Search) storeEnd(frame recoverylog.Frame) {
 	round := s.round
-	frame.Header.Epoch = s.epoch
+	frame.Header.Epoch, frame.Header.Acknowledged = s.epoch, nil
 	s.sender.startDelivery(&delivery{
 		nodes: frame.Header.Nodes, isReplaced: s.config.IsReplaced,
 		send: newFrameSender(s.config.Network, &frame, findKey(s.config.ListKeys(), frame.Entries.Seal.Key), func() {

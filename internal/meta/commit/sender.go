@@ -16,6 +16,8 @@ const (
 	retryDelay = 100 * time.Millisecond
 	// probeInterval is the silence after which a log node is asked for its state.
 	probeInterval = 250 * time.Millisecond
+	// silenceTimeout is the time without an answer after which a node no longer counts as working.
+	silenceTimeout = 2500 * time.Millisecond
 	// maxCallsPerNode keeps the deliveries from waiting for a frozen node again and again.
 	maxCallsPerNode = 2
 	// latencySpread is the ratio of latencies within which nodes share the deliveries.
@@ -40,6 +42,8 @@ type peer struct {
 	// endedAt is the end of the last call, and failure is its error.
 	endedAt time.Time
 	failure error
+	// silentSince is the later of endedAt and the start of the oldest pending call.
+	silentSince time.Time
 	// failureCount selects the address.
 	failureCount int
 	latency      time.Duration
@@ -86,6 +90,30 @@ func (s *sender) getPeer(node recoverylog.Node) *peer {
 func (s *sender) isAnswering(node recoverylog.Node) bool { return s.getPeer(node).isAnswering() }
 
 func (s *sender) isNotFailing(node recoverylog.Node) bool { return s.getPeer(node).failure == nil }
+
+// assessQuorum returns a problem if the nodes that may work contain no write quorum. If needsAnswers is set, it also
+// refuses writes until enough nodes have answered once.
+func (s *sender) assessQuorum(set recoverylog.NodeSet, needsAnswers bool) (problem, writeRefusal error) {
+	now := s.readClock()
+	mayWork := func(node recoverylog.Node) bool {
+		peer := s.getPeer(node)
+		return peer.failure == nil && (peer.pendingCount == 0 || now.Sub(peer.silentSince) < silenceTimeout)
+	}
+	if !set.IsWriteQuorum(mayWork) {
+		var names []string
+		for _, node := range set.Nodes {
+			if !mayWork(node) {
+				names = append(names, node.Name)
+			}
+		}
+		slices.Sort(names)
+		problem = newWriteQuorumError(names)
+		return problem, problem
+	} else if needsAnswers && !set.IsWriteQuorum(s.isAnswering) {
+		return nil, errStarting
+	}
+	return nil, nil
+}
 
 func (s *sender) startDelivery(started *delivery) {
 	started.states, started.hedgeAt = map[recoverylog.TailID]callState{}, s.readClock().Add(hedgeDelay)
@@ -188,11 +216,14 @@ func (s *sender) probeNodes(nodes []recoverylog.Node, send sendFunc) {
 
 func (s *sender) callNode(node recoverylog.Node, send sendFunc, done func(error)) {
 	peer, addresses := s.getPeer(node), s.locate(node)
-	peer.pendingCount++
+	if peer.pendingCount++; peer.pendingCount == 1 {
+		peer.silentSince = s.readClock()
+	}
 	failureCount := peer.failureCount
 	send(node, addresses[failureCount%len(addresses)], func(err error) {
 		peer.pendingCount--
-		if peer.endedAt, peer.failure = s.readClock(), err; err != nil {
+		peer.endedAt, peer.silentSince = s.readClock(), s.readClock()
+		if peer.failure = err; err != nil {
 			peer.failureCount = failureCount + 1
 		}
 		done(err)

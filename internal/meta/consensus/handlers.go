@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -124,7 +125,21 @@ func (n *Node) handleReadLog(ctx context.Context, after *model.Witness) (page *w
 		page, err = n.storage.ReadLog(*after, n.GetStatus().Witness)
 		return err
 	})
-	return page, err
+	if err != nil {
+		return nil, err
+	}
+	lastIndex := model.LogIndex(0)
+	if len(page.Entries) > 0 {
+		lastIndex = after.Index + model.LogIndex(len(page.Entries))
+	}
+	return page, n.waitUntilStored(ctx, lastIndex)
+}
+
+func (n *Node) waitUntilStored(ctx context.Context, index model.LogIndex) error {
+	if n.config.WaitUntilStored == nil {
+		return nil
+	}
+	return n.config.WaitUntilStored(ctx, index)
 }
 
 func (n *Node) handleResolveFork(ctx context.Context, addresses *[]string) (*rpc.Empty, error) {
@@ -158,6 +173,11 @@ func (n *Node) openCheckpoint(
 		}
 		return err
 	})
+	if err == nil && request.MustBeCurrent {
+		if err = n.waitUntilStored(ctx, opened.Position.Index); err != nil {
+			return nil, errors.Join(err, n.checkpoints.Close(opened.ID))
+		}
+	}
 	return opened, err
 }
 

@@ -66,6 +66,9 @@ func (n *Node) truncateLog(usage vfs.DiskUsage, isDiskLow bool) error {
 	if err != nil {
 		return err
 	}
+	if n.config.GetArchivedIndex != nil {
+		retainedIndex = min(retainedIndex, uint64(n.config.GetArchivedIndex()))
+	}
 	maxBytes := usage.TotalBytes / logDiskDivisor
 	if isDiskLow {
 		maxBytes = 0

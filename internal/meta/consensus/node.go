@@ -68,17 +68,14 @@ type Config struct {
 	IsDisposable func(proposal []byte) bool
 	// GetLineage is replica.Config.GetLineage.
 	GetLineage func() (_ model.ClusterID, _ model.Lineage, isClosed bool)
+	// WaitUntilStored, unless nil, returns once a backup or a reader of the log may see the applied entry at index.
+	WaitUntilStored func(ctx context.Context, index model.LogIndex) error
+	// GetArchivedIndex, unless nil, returns the index after which the recovery log still needs the entries.
+	GetArchivedIndex func() model.LogIndex
 }
 
 // Status is a summary of a Node.
-type Status struct {
-	replica.Status
-	// Members holds the addresses of all members, and Voters those that are no learners. Neither may be modified.
-	Members, Voters []string
-}
-
-// CountVoters returns the number of members that are no learners.
-func (s Status) CountVoters() int { return len(s.Voters) }
+type Status = replica.GroupStatus
 
 // Node is a running member. It is safe for concurrent use.
 type Node struct {
@@ -212,22 +209,13 @@ func queryCore[Result any](n *Node, query func(*replica.Core) (Result, error)) (
 }
 
 func (n *Node) publishStatus() {
-	previous, current := n.status.Load(), n.core.GetStatus()
-	if previous.Status == current {
+	previous := n.status.Load()
+	current := n.core.GetGroupStatus(*previous)
+	if previous.Status == current.Status {
 		return
 	}
-	status := &Status{Status: current, Members: previous.Members, Voters: previous.Voters}
+	n.status.Store(new(current))
 	hasNewMembers := current.MembershipIndex != previous.MembershipIndex
-	if hasNewMembers {
-		status.Members, status.Voters = nil, nil
-		for _, member := range n.core.GetMembers() {
-			status.Members = append(status.Members, member.Address)
-			if !member.IsLearner {
-				status.Voters = append(status.Voters, member.Address)
-			}
-		}
-	}
-	n.status.Store(status)
 	hasNewLeader := current.Leader != previous.Leader || current.IsLeader != previous.IsLeader
 	hasSyncedMembers := previous.IsSyncingMembership && !current.IsSyncingMembership
 	if hasNewMembers || hasSyncedMembers || hasNewLeader || current.Term != previous.Term {
@@ -290,16 +278,29 @@ func (n *Node) Propose(ctx context.Context, data []byte) ([]byte, model.LogIndex
 	return n.awaitProposal(ctx, func(core *replica.Core, done replica.ProposalCallback) { core.Propose(data, done) })
 }
 
-// ProposeInOrder is Propose for data that depends on the proposals before it. The calls of buildData get
-// the current term, never overlap, and are in the order of the log. They must not block.
-// Every earlier proposal in the log had reached this member by logGrewAt.
-func (n *Node) ProposeInOrder(
-	ctx context.Context, buildData func(term uint64, logGrewAt time.Time) []byte,
-) ([]byte, model.LogIndex, error) {
-	return n.awaitProposal(ctx, func(core *replica.Core, done replica.ProposalCallback) {
+// ProposeInOrder implements commit.Member. done is not called if the node stops after the proposal.
+func (n *Node) ProposeInOrder(buildData func(term uint64, logGrewAt time.Time) []byte, done replica.ProposalCallback) {
+	if err := n.extendLog(func(core *replica.Core) {
 		core.Propose(buildData(n.status.Load().Term, n.logGrewAt), done)
-	})
+	}); err != nil {
+		done(nil, 0, err)
+	}
 }
+
+// Read is ReadBarrier with a callback, which is not called if the node stops meanwhile.
+func (n *Node) Read(done func(error)) {
+	if err := n.updateCore(func(core *replica.Core) { core.Read(done) }); err != nil {
+		done(err)
+	}
+}
+
+// Fence is replica.Core.Fence.
+func (n *Node) Fence(fence model.Fence) {
+	_ = n.updateCore(func(core *replica.Core) { core.Fence(fence) }) // A stopped node answers nothing either.
+}
+
+// GetStorage returns the storage, for its methods that may be called at any time.
+func (n *Node) GetStorage() *replica.Storage { return n.storage }
 
 // extendLog is updateCore for an update that may add proposals to the log.
 func (n *Node) extendLog(update func(*replica.Core)) error {
@@ -336,9 +337,7 @@ func (n *Node) awaitProposal(
 // on any member, before the call. It fails within about one second otherwise.
 func (n *Node) ReadBarrier(ctx context.Context) error {
 	outcomes := make(chan error, 1)
-	if err := n.updateCore(func(core *replica.Core) { core.Read(func(err error) { outcomes <- err }) }); err != nil {
-		return err
-	}
+	n.Read(func(err error) { outcomes <- err })
 	select {
 	case err := <-outcomes:
 		return err

@@ -30,6 +30,14 @@ func NewNetwork(ctx context.Context, transport *rpc.Client) commit.Network {
 			startCall(ctx, transport, wire.MethodSealTail, request, call)
 		case *wire.ReadTailRequest:
 			startCall(ctx, transport, wire.MethodReadTail, request, call)
+		case *wire.StoreWitnessRequest:
+			startCall(ctx, transport, wire.MethodStoreWitness, request, call)
+		case *wire.ProgressRequest:
+			startCall(ctx, transport, wire.MethodGetProgress, request, call)
+		case *uint64:
+			startCall(ctx, transport, wire.MethodGetConfirmation, request, call)
+		case *wire.LogProgress:
+			_ = wire.MethodPushProgress.Send(transport, call.Address, request, nil) // The leader repeats it.
 		default:
 			panic(fmt.Sprintf("no method takes a request of type %T", request))
 		}

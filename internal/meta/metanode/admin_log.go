@@ -9,7 +9,6 @@ import (
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
 )
@@ -20,8 +19,8 @@ const objectCommandLogInterval = 10 * time.Second
 // the proposal. proposalError means that the batch may or may not have been applied.
 func (n *node) logAdminBatch(request *wire.CommitRequest, before *ring.Map, encodedResult []byte, proposalError error) {
 	var batch indexcmd.Batch
-	if model.CodeOf(proposalError) == model.CodeNotLeader || codec.Unmarshal(request.Batch, &batch) != nil {
-		return // Nothing was proposed, or the state machine refuses it.
+	if codec.Unmarshal(request.Batch, &batch) != nil {
+		return // The state machine refuses it.
 	}
 	var result indexcmd.BatchResult
 	if proposalError == nil {

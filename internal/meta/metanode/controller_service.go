@@ -43,18 +43,25 @@ func (n *node) explainMissingController(ctx context.Context) error {
 	if !n.group.GetStatus().IsLeader {
 		return errNotLeader
 	}
-	return cmp.Or(n.rollbacks.confirmAppliedTerm(ctx), errNotLeader)
+	return cmp.Or(n.waitUntilStored(ctx, 0), errNotLeader)
 }
 
-func (n *node) handleHeartbeat(_ context.Context, request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
-	if err := n.rollbacks.checkHeartbeat(request); err != nil {
+func (n *node) handleHeartbeat(ctx context.Context, request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
+	if err := n.commits.ObserveHeartbeat(request); err != nil {
 		return nil, err
 	}
 	runner := n.controller.Load()
 	if runner == nil {
 		return nil, errNotLeader
 	}
-	return runner.HandleHeartbeat(request)
+	reply, err := runner.HandleHeartbeat(request)
+	if err == nil {
+		err = n.awaitCore(ctx, func(done func(error)) { n.commits.FinishHeartbeat(reply, done) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
 }
 
 func (n *node) handleGatewayHeartbeat(
@@ -70,7 +77,7 @@ func previewChange(_ context.Context, runner *controller.Runner, change *ring.Ch
 
 func (n *node) buildStatus(ctx context.Context, runner *controller.Runner, _ *rpc.Empty) (*statusapi.Status, error) {
 	// A leader that was replaced without noticing must not report.
-	if err := cmp.Or(n.group.ReadBarrier(ctx), n.checkIndexesAgree()); err != nil {
+	if err := cmp.Or(n.group.ReadBarrier(ctx), n.waitUntilStored(ctx, 0)); err != nil {
 		return nil, err
 	}
 	return n.assembleStatus(runner), nil
@@ -109,7 +116,7 @@ func (n *node) assessStop(
 // GetView implements controller.Cluster.
 func (n *leaderTerm) GetView() controller.View {
 	return controller.View{
-		State: n.addGroupStatus(n.index.GetState()), Map: n.index.GetMap(), Settings: n.index.GetSettings(),
+		State: n.commits.DescribeState(n.index.GetState()), Map: n.index.GetMap(), Settings: n.index.GetSettings(),
 		ReadUsage: n.index.ListDigests, ClockOffset: n.readLatestOffset(),
 	}
 }

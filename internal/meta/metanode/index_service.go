@@ -7,17 +7,15 @@ import (
 	"time"
 
 	"photostore/internal/base/codec"
-	"photostore/internal/cluster/arrivals"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/commit"
 )
 
 const (
-	// commitTimeout bounds a handler whose client has given up.
-	commitTimeout = 5 * time.Second
 	// initializeTimeout bounds the wait for all first members to vote.
 	initializeTimeout = time.Minute
 	// maxBlobsPerResponse keeps a batch of lookups of very large objects below rpc.MaxMessageSize.
@@ -36,14 +34,6 @@ func (n *node) handleRead(ctx context.Context, request *wire.ReadRequest) (*wire
 	if err := n.group.ReadBarrier(ctx); err != nil {
 		return nil, err
 	}
-	if err := n.group.CheckWitness(request.Witness); err != nil {
-		return nil, err
-	}
-	if slices.ContainsFunc(request.Queries, readsRows) {
-		if err := n.rollbacks.confirmAppliedTerm(ctx); err != nil {
-			return nil, err
-		}
-	}
 	if slices.ContainsFunc(request.Queries, isListing) {
 		if err := n.listings.Acquire(ctx, 1); err != nil {
 			return nil, err
@@ -58,7 +48,11 @@ func (n *node) handleRead(ctx context.Context, request *wire.ReadRequest) (*wire
 	for i := range results {
 		budget.admitObject(&results[i].Object, &results[i].Error)
 	}
-	return &wire.ReadResponse{State: n.addGroupStatus(state), Results: results}, nil
+	response := &wire.ReadResponse{State: state, Results: results}
+	if err := n.awaitCore(ctx, func(done func(error)) { n.commits.FinishRead(request, response, done) }); err != nil {
+		return nil, err
+	}
+	return response, nil
 }
 
 func isListing(query indexquery.Query) bool {
@@ -81,43 +75,26 @@ func (b *responseBudget) admitObject(object **model.Object, resultErr **model.Er
 }
 
 func (n *node) handleCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
-	n.group.ObserveWitness(request.Witness)
-	if err := n.rollbacks.confirmTerm(ctx, n.group.GetStatus().Term); err != nil {
-		return nil, err
-	}
-	stamped, err := n.stampBatch(n.group.GetStatus().Term, request.Batch, request.ClientTime)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, commit.WaitTimeout)
 	defer cancel()
 	placementMap := n.index.GetMap()
-	var clock arrivals.Clock
-	result, _, err := n.group.ProposeInOrder(ctx, func(term uint64, logGrewAt time.Time) (batch []byte) {
-		n.arrivals.BeginTerm(term, logGrewAt)
-		batch, clock = n.arrivals.AdmitBatch(term, time.Now(), stamped, request.Timing)
-		return batch
+	var response *wire.CommitResponse
+	err := n.awaitCore(ctx, func(done func(error)) {
+		n.commits.Commit(request, func(committed *wire.CommitResponse, err error) {
+			response = committed
+			done(err)
+		})
 	})
-	if request.Operator != "" {
-		n.logAdminBatch(request, placementMap, result, err)
-	}
 	if err != nil {
+		if request.Operator != "" && model.CodeOf(err) == model.CodeOutcomeUnknown {
+			n.logAdminBatch(request, placementMap, nil, err)
+		}
 		return nil, err
 	}
-	// A new leader takes proposals before it can tell whether its log holds the witness.
-	err = n.group.CheckWitness(request.Witness)
-	if err == nil {
-		err = n.rollbacks.confirmAppliedTerm(ctx)
+	if request.Operator != "" {
+		n.logAdminBatch(request, placementMap, response.Result, nil)
 	}
-	if err == nil {
-		err = n.witnesses.awaitRound(ctx, request)
-	}
-	if err != nil {
-		return nil, model.Errorf(model.CodeOutcomeUnknown, "%v", err)
-	}
-	return &wire.CommitResponse{
-		State: n.addGroupStatus(n.index.GetState()), Result: result, LeaderTime: clock.Read(time.Now()),
-	}, nil
+	return response, nil
 }
 
 func (n *node) handleInitialize(
@@ -155,11 +132,4 @@ func (n *node) handleInitialize(
 		return nil, result.Results[0].Error
 	}
 	return nil, nil
-}
-
-// addGroupStatus adds the routing hints and the witness to a state of the index.
-func (n *node) addGroupStatus(state indexquery.State) indexquery.State {
-	status := n.group.GetStatus()
-	state.Leader, state.Members, state.Witness = status.Leader, status.Members, status.Witness
-	return state
 }

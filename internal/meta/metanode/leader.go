@@ -23,8 +23,8 @@ const (
 // leaderTerm is the node during one term that it leads.
 type leaderTerm struct {
 	*node
-	// client commits the leader's own commands, by the same path as any other client's. It ends with
-	// the term, because its witness may belong to a branch of the log that the node discards later.
+	// client commits the leader's own commands, by the same path as any other client's. They do not wait for
+	// the recovery log, and are proposed even while that has no write quorum.
 	client *metaclient.Client
 }
 
@@ -35,10 +35,10 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		if err != nil {
 			return
 		}
+		n.commits.Tick()
 		// The duties start from the whole committed state, which a new leader may not have applied.
 		if n.group.ReadBarrier(termCtx) != nil || n.index.GetMap() == nil ||
-			n.rollbacks.confirmAppliedTerm(termCtx) != nil ||
-			n.upgrades.RaiseStoredFormat(termCtx, n.group.Propose) != nil {
+			n.upgrades.RaiseStoredFormat(termCtx, n.group.Propose) != nil || n.waitUntilStored(termCtx, 0) != nil {
 			_ = wait.Sleep(ctx, maintenanceInterval) // The loop ends with ctx.
 			continue
 		}
@@ -71,7 +71,6 @@ func (n *leaderTerm) runMaintenance(ctx context.Context) {
 		if position := slices.IndexFunc(commands, isClockAdvance); position >= 0 {
 			commands[position].Maintenance.LatestWallTime = members.Latest.UnixMilli()
 			commands[position].Maintenance.HasSingleClock = n.group.GetStatus().CountVoters() == 1
-			commands[position].Maintenance.MayHaveForked = n.rollbacks.assessFork()
 		}
 		if update := n.planIndexFull(time.Since(start)); update != nil {
 			commands = append(commands, indexcmd.Command{UpdateSettings: update})
@@ -99,9 +98,15 @@ func (n *leaderTerm) runProgressUpdates(ctx context.Context, runner *controller.
 	})
 }
 
-// commitMaintenance reports whether every command succeeded.
+// commitMaintenance reports whether every command succeeded. Like a client, it keeps pace with the recovery log.
 func (n *leaderTerm) commitMaintenance(ctx context.Context, commands []indexcmd.Command) bool {
+	if n.commits.CheckWriteQuorum() != nil {
+		return false
+	}
 	results, err := n.client.CommitAll(ctx, commands)
+	if err == nil {
+		err = n.waitUntilStored(ctx, n.group.GetStatus().Witness.Index)
+	}
 	for _, result := range results {
 		if result.Error != nil {
 			err = result.Error

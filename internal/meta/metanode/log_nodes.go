@@ -14,10 +14,14 @@ func (n *leaderTerm) GetLogView() *controller.LogView {
 		return nil
 	}
 	logNodes, appliedIndex := n.index.GetLogNodes()
-	return &controller.LogView{
-		LogNodes: *logNodes, StoredIndex: appliedIndex,
-		SegmentEnd: model.LogIndex(n.index.GetNewestSegment(appliedIndex).Last.Index),
+	view := &controller.LogView{LogNodes: *logNodes}
+	if header := n.commits.GetStoredHeader(); logNodes.ChangedAt == 0 {
+		view.StoredIndex = appliedIndex
+	} else if header != nil {
+		view.Epoch, view.StoredIndex = header.Epoch, model.LogIndex(header.Last.Index)
+		view.SegmentEnd = model.LogIndex(header.NewestSegment.Last.Index)
 	}
+	return view
 }
 
 // ProposeLogNodes implements controller.Cluster.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"photostore/internal/base/buffer"
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/quorumread"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
@@ -19,14 +18,9 @@ func (n *node) registerQuorumReadHandler(server *rpc.Server) {
 	wire.RegisterClockHandler(server)
 	var clients quorumread.ClientCounter
 	answer := func(request *quorumread.Request, lookUp replica.LookupFunc) (*quorumread.Response, error) {
-		// Raft keeps every commit in the log of a member that has run since a confirmed term.
-		if !n.rollbacks.hasConfirmedTerm(0) {
-			return nil, model.Errorf(model.CodeUnavailable, "the metadata node has not ruled out a rollback yet")
-		}
-		if err := n.checkIndexesAgree(); err != nil {
-			return nil, err
-		}
-		response, err := n.group.AnswerQuorumRead(request, lookUp)
+		response, err := n.commits.AnswerQuorumRead(request, func() (*quorumread.Response, error) {
+			return n.group.AnswerQuorumRead(request, lookUp)
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -34,8 +28,6 @@ func (n *node) registerQuorumReadHandler(server *rpc.Server) {
 		for i := range response.Results {
 			budget.admitObject(&response.Results[i].Object, &response.Results[i].Error)
 		}
-		status := n.group.GetStatus()
-		response.State.Leader, response.State.Members = status.Leader, status.Members
 		response.ClientCount = clients.RecordClient(time.Now(), request.Client)
 		return response, nil
 	}

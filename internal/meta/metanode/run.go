@@ -22,10 +22,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"photostore/internal/base/pebblelog"
-	"photostore/internal/cluster/arrivals"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
+	"photostore/internal/meta/commit"
 	"photostore/internal/meta/consensus"
 	"photostore/internal/meta/controller"
 	"photostore/internal/meta/index"
@@ -63,8 +63,8 @@ type node struct {
 	group  *consensus.Node
 	server *rpc.Server
 	logger *slog.Logger
-	// arrivals is used only inside group.ProposeInOrder.
-	arrivals arrivals.Table
+	// commits decides when a response may be sent.
+	commits *commit.Core
 	// erasureInterval is Config.ErasureInterval, or its default.
 	erasureInterval time.Duration
 	// listings has a unit for each listing that is being read.
@@ -78,8 +78,6 @@ type node struct {
 	// controller is nil unless this node leads the group.
 	controller atomic.Pointer[controller.Runner]
 	gateways   gatewayRegistry
-	witnesses  *witnessWriter
-	rollbacks  *rollbackCheck
 	upgrades   *upgrade.Runner
 	clock      clusterClock
 }
@@ -141,6 +139,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		Name: config.Name, Address: config.AdvertiseAddress,
 		Directory: raftDirectory, FS: fileSystem, ReserveBytes: config.ReserveBytes,
 		Verifier: index.CheckpointVerifier{}, IsDisposable: IsDisposable, GetLineage: n.getLineage,
+		WaitUntilStored: n.waitUntilStored, GetArchivedIndex: n.getArchivedIndex,
 		StageBackup:  n.newStageFunc(memory.cacheBytes),
 		StateMachine: n.index, Prefetch: n.index.Prefetch, Server: server,
 		Credentials: config.Credentials, Logger: config.Logger, Metrics: config.Metrics,
@@ -152,12 +151,13 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := errors.Join(os.Chmod(indexDirectory, 0o700), os.Chmod(raftDirectory, 0o700)); err != nil {
 		return errors.Join(err, n.group.Close())
 	}
-	n.clientConfig = metaclient.Config{Addresses: []string{config.AdvertiseAddress}, Credentials: config.Credentials}
+	n.clientConfig = metaclient.Config{
+		Addresses: []string{config.AdvertiseAddress}, Credentials: config.Credentials, IsInternal: true,
+	}
 	relayClient := rpc.NewClient(config.Credentials)
 	defer relayClient.Close()
-	n.server, n.witnesses = server, newWitnessWriter(n, relayClient)
-	n.rollbacks = newRollbackCheck(n, relayClient, config.AdvertiseAddress)
-	n.rollbacks.registerHandlers(server)
+	n.server = server
+	defer n.startCommitCore(config.AdvertiseAddress, relayClient)()
 	n.upgrades = upgrade.NewRunner(n.index, server, n.group.ListMembers, config.HeldFormat, config.Logger)
 	server.ServeRelay(relayClient, memory.getRelayBytes())
 	server.SetReceiveBudget(memory.getArrivalBytes())
@@ -173,11 +173,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	var workers sync.WaitGroup
 	workers.Go(func() { n.runLeaderDuties(ctx) })
 	workers.Go(func() { n.runClockPolls(ctx) })
-	workers.Go(func() { n.rollbacks.run(ctx) })
-	// The commits that are in progress during a handover still need it.
-	witnessCtx, stopWitnesses := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopWitnesses()
-	go n.witnesses.run(witnessCtx)
 	workers.Go(func() { reserve.run(ctx) })
 	workers.Go(func() { n.runErasure(ctx, indexDirectory, &config) })
 	if isPebbleOffHeap {

@@ -225,6 +225,9 @@ func (c *Core) isRemoved() bool {
 	return findMemberByName(c.record.Members, c.config.Name) < 0 || c.fork.removalIndex > c.record.MembershipIndex
 }
 
+// Fence stops this member for good, because its log lacks an entry of the recovery log.
+func (c *Core) Fence(fence model.Fence) { c.setFence(fence) }
+
 // setFence restarts the Raft node, which ends any leadership. The new node exchanges no messages,
 // but it applies the committed entries, so that a backup of this member holds its whole branch.
 func (c *Core) setFence(fence model.Fence) {

@@ -88,6 +88,34 @@ type Status struct {
 	OutvotedMember string
 	// QuorumReadID is the Raft ID while this member answers quorum reads, and otherwise zero.
 	QuorumReadID uint64
+	// HasElectedLeader means that this member has voted for Leader in Term.
+	HasElectedLeader bool
+}
+
+// GroupStatus adds the member list to a Status.
+type GroupStatus struct {
+	Status
+	// Members holds the addresses of all members, and Voters those that are no learners. Neither may be modified.
+	Members, Voters []string
+}
+
+// CountVoters returns the number of members that are no learners.
+func (s GroupStatus) CountVoters() int { return len(s.Voters) }
+
+// GetGroupStatus is GetStatus with the member list. It reuses that of previous, which may be zero, if it can.
+func (c *Core) GetGroupStatus(previous GroupStatus) GroupStatus {
+	status := GroupStatus{Status: c.GetStatus()}
+	if status.MembershipIndex == previous.MembershipIndex && status.Witness.Group == previous.Witness.Group {
+		status.Members, status.Voters = previous.Members, previous.Voters
+		return status
+	}
+	for _, member := range c.record.Members {
+		status.Members = append(status.Members, member.Address)
+		if !member.IsLearner {
+			status.Voters = append(status.Voters, member.Address)
+		}
+	}
+	return status
 }
 
 // GetStatus returns the current summary.
@@ -109,6 +137,7 @@ func (c *Core) GetStatus() Status {
 		HasDiverged:         isContradicted || c.state.DiffersFromMajority,
 		LeaderChangeCount:   c.election.leaderChangeCount,
 		QuorumReadID:        c.getQuorumReadID(),
+		HasElectedLeader:    c.leader != raft.None && c.state.Vote == c.leader,
 		IsFenced:            c.state.Fence.IsSet(),
 		IsCorrupt:           c.health.isCorrupt,
 		DiffersFromMajority: c.state.DiffersFromMajority,

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -71,10 +73,33 @@ func (s *Storage) recordChanges(task *AppendTask) {
 	if task.Install != nil {
 		changes.RecordGlobalChange(task.Install.Applied.Index)
 	}
-	for _, entry := range task.entries {
+	s.recordEntries(task.entries)
+}
+
+// recordStoredLog fills the change table at the start. It reads the last entries one by one, because they may not
+// be stored in the recovery log, and would then block every read. A probe still reports the whole log.
+func (s *Storage) recordStoredLog() error {
+	const scannedCount = 256
+	firstIndex, err := s.log.FirstIndex()
+	lastIndex := s.log.GetLastEntry().Index
+	firstIndex = max(firstIndex, lastIndex+1-min(lastIndex, scannedCount))
+	s.changes.Load().RecordGlobalChange(firstIndex - 1)
+	s.changes.Load().RecordVoterChange(lastIndex)
+	return errors.Join(err, s.scanLog(firstIndex, lastIndex+1, func(entries []*raftpb.Entry) error {
+		s.recordEntries(entries)
+		return nil
+	}))
+}
+
+// GetChanges returns the table that covers every entry in the log.
+func (s *Storage) GetChanges() *quorumread.ChangeTable { return s.changes.Load() }
+
+func (s *Storage) recordEntries(entries []*raftpb.Entry) {
+	changes := s.changes.Load()
+	for _, entry := range entries {
 		switch data := entry.GetData(); {
 		case entry.GetType() != raftpb.EntryNormal:
-			changes.RecordGlobalChange(entry.GetIndex())
+			changes.RecordVoterChange(entry.GetIndex())
 		case len(data) == 0 || data[0] == entryKindChecksum:
 		case data[0] == entryKindProposal:
 			proposal := model.Proposal{Index: model.LogIndex(entry.GetIndex()), Data: data[1:]}
@@ -125,6 +150,9 @@ func (s *Storage) AnswerQuorumRead(
 
 var errNoQuorumReads = model.Errorf(model.CodeUnavailable,
 	"the metadata node is no voter, or has not caught up since its start")
+
+// GetHistory returns the terms of the stored log, committed or not.
+func (s *Storage) GetHistory() model.History { return s.log.GetHistory() }
 
 // HoldsEntry reports whether the stored log contains entry, committed or not.
 func (s *Storage) HoldsEntry(entry model.EntryID) bool { return s.log.GetHistory().Contains(entry) }

@@ -60,6 +60,7 @@ type Storage struct {
 	stagedDirectory string
 	// installMutex is held exclusively while the state machine is replaced.
 	installMutex sync.RWMutex
+	isClosed     bool
 
 	initialState  raftlog.State
 	initialRecord Record
@@ -85,7 +86,9 @@ func OpenStorage(fileSystem vfs.FS, directory string, machine StateMachine, logg
 	if err := s.alignLog(logger); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	s.changes.Load().RecordGlobalChange(log.GetLastEntry().Index)
+	if err := s.recordStoredLog(); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
 	return s, nil
 }
 
@@ -391,7 +394,12 @@ func (s *Storage) storeFirstState(record Record, writeState func(model.AppliedPo
 func (s *Storage) HasState() bool { return s.machine.GetPosition().Index != 0 }
 
 // Close closes the log, but not the state machine.
-func (s *Storage) Close() error { return s.log.Close() }
+func (s *Storage) Close() error {
+	s.installMutex.Lock()
+	defer s.installMutex.Unlock()
+	s.isClosed = true
+	return s.log.Close()
+}
 
 // CheckOwner returns an error if the directory belongs to a member with another name or address.
 // Its peers would not reach it there, and a copied directory would give two processes one ID.

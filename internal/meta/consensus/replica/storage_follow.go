@@ -10,28 +10,38 @@ import (
 	"photostore/internal/cluster/wire"
 )
 
+// ErrTruncated means that the log no longer holds the first of the requested entries.
+var ErrTruncated = raft.ErrCompacted
+
 // ReadLog returns one message's worth of the entries after after, up to applied, which is current.
 func (s *Storage) ReadLog(after, applied model.Witness) (*wire.LogPage, error) {
-	s.installMutex.RLock()
-	defer s.installMutex.RUnlock()
-	history := s.log.GetHistory()
-	if after.Group != applied.Group || after.Index > applied.Index || history.Contradicts(after.GetEntryID()) {
+	if after.Group != applied.Group || after.Index > applied.Index || s.GetHistory().Contradicts(after.GetEntryID()) {
 		return &wire.LogPage{IsOtherHistory: true}, nil
 	}
-	entries, err := s.log.Entries(uint64(after.Index)+1, uint64(applied.Index)+1, maxMessageBytes)
-	if errors.Is(err, raft.ErrCompacted) {
+	entries, err := s.ReadEntries(uint64(after.Index), uint64(applied.Index), maxMessageBytes)
+	if errors.Is(err, ErrTruncated) {
 		return &wire.LogPage{IsTruncated: true}, nil
 	} else if err != nil {
 		return nil, err
 	}
-	page := &wire.LogPage{
-		Entries: make([]model.LogEntry, len(entries)), IsCurrent: len(entries) == int(applied.Index-after.Index),
+	return &wire.LogPage{Entries: entries, IsCurrent: len(entries) == int(applied.Index-after.Index)}, nil
+}
+
+// ReadEntries returns the applied entries after the index after, up to the index through. It ends early at
+// maxBytes, but not before the first entry. It may be called at any time, even after Close.
+func (s *Storage) ReadEntries(after, through, maxBytes uint64) ([]model.LogEntry, error) {
+	s.installMutex.RLock()
+	defer s.installMutex.RUnlock()
+	if s.isClosed {
+		return nil, model.Errorf(model.CodeUnavailable, "the Raft log is closed")
 	}
-	for index, entry := range entries {
-		page.Entries[index].ID = model.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
-		page.Entries[index].Proposal, _ = getProposal(entry)
+	stored, err := s.log.Entries(after+1, through+1, maxBytes)
+	entries := make([]model.LogEntry, len(stored))
+	for index, entry := range stored {
+		entries[index].ID = model.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		entries[index].Proposal, _ = getProposal(entry)
 	}
-	return page, nil
+	return entries, err
 }
 
 func getProposal(entry *raftpb.Entry) (proposal []byte, isProposal bool) {

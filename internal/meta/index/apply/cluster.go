@@ -67,6 +67,9 @@ func (t *Transaction) updateSettings(command *indexcmd.UpdateSettings) error {
 	if err := t.updateRecoverySettings(command, &settings); err != nil {
 		return err
 	}
+	if isCollectionStarting {
+		settings.PossibleLossAt = 0
+	}
 	previous := t.Settings
 	t.Settings = settings
 	t.updateClosure(command)

@@ -23,6 +23,13 @@ func (t *Transaction) setLogNodes(command *indexcmd.SetLogNodes) error {
 	return nil
 }
 
+func (t *Transaction) resetLogNodes(command *indexcmd.ResetLogNodes) {
+	t.storeLogNodes(indexcmd.LogNodes{})
+	if command.MayHaveLostChanges {
+		t.Settings.PossibleLossAt, t.Settings.CollectionEnabled = max(t.batch.time, 1), false
+	}
+}
+
 func (t *Transaction) storeLogNodes(logNodes indexcmd.LogNodes) {
 	t.LogNodes = logNodes
 	t.setRecord(rows.TableLogNodes.EncodePrefix(), &logNodes)

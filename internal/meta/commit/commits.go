@@ -1,0 +1,77 @@
+package commit
+
+import (
+	"cmp"
+	"time"
+
+	"photostore/internal/cluster/arrivals"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+)
+
+// pendingTimeout bounds the wait of a commit that may be answered before it is stored.
+const pendingTimeout = 2 * time.Second
+
+// Commit serves wire.MethodCommit. After any error but model.CodeOutcomeUnknown, nothing was proposed.
+func (c *Core) Commit(request *wire.CommitRequest, respond func(*wire.CommitResponse, error)) {
+	member := c.config.Member
+	witnessErr := member.CheckWitness(request.Witness)
+	status := member.GetStatus()
+	err := CheckIndexesAgree(&status)
+	switch {
+	case status.IsFenced || status.IsLeader:
+		err = cmp.Or(err, witnessErr)
+	case err == nil:
+		err = errNotLeader
+	}
+	if err == nil && !request.IsInternal && !request.AcceptsPending {
+		err = c.CheckWriteQuorum()
+	}
+	var batch []byte
+	if err == nil {
+		batch, err = c.config.StampBatch(status.Term, request.Batch, request.ClientTime)
+	}
+	if err != nil {
+		respond(nil, err)
+		return
+	}
+	var clock arrivals.Clock
+	response := &wire.CommitResponse{}
+	finish := func(err error) {
+		if err != nil && !request.AcceptsPending {
+			respond(nil, model.Errorf(model.CodeOutcomeUnknown, "%v", err))
+			return
+		}
+		response.State, response.IsPending = c.DescribeState(c.config.Index.GetState()), err != nil
+		response.LeaderTime = clock.Read(c.config.ReadClock())
+		respond(response, nil)
+	}
+	member.ProposeInOrder(func(term uint64, logGrewAt time.Time) []byte {
+		c.arrivals.BeginTerm(term, logGrewAt)
+		batch, clock = c.arrivals.AdmitBatch(term, c.config.ReadClock(), batch, request.Timing)
+		return batch
+	}, func(result []byte, index model.LogIndex, err error) {
+		response.Result = result
+		switch {
+		case err != nil:
+			respond(nil, err)
+		case request.IsInternal:
+			c.Tick()
+			finish(nil)
+		case request.AcceptsPending:
+			c.addWaiter(waiter{index: index, isCommit: true, done: finish}, pendingTimeout)
+		default:
+			c.addWaiter(waiter{index: index, isCommit: true, done: finish}, WaitTimeout)
+		}
+	})
+}
+
+// CheckWriteQuorum returns nil if this member leads a confirmed term, and expects to store the next entry. An entry
+// that cannot be stored would block the reads that depend on it, so a client's commit is refused before.
+func (c *Core) CheckWriteQuorum() error {
+	if term := c.published.Load().writableTerm; term != 0 && term == c.config.Member.GetStatus().Term {
+		return nil
+	}
+	c.Tick()
+	return c.published.Load().writeRefusal
+}

@@ -1,0 +1,69 @@
+package commit
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
+)
+
+// diskReport is a data node's statement about itself. It arrives even while the node cannot register.
+type diskReport struct {
+	address string
+	tail    recoverylog.TailID
+	// term is the one in which this member has found the disk's witness in its log.
+	term uint64
+}
+
+// ObserveHeartbeat returns an error unless this member leads, and its log holds the data node's witness.
+func (c *Core) ObserveHeartbeat(request *wire.HeartbeatRequest) error {
+	status := c.config.Member.GetStatus()
+	if !status.IsLeader {
+		return errNotLeader
+	}
+	if err := c.config.Member.CheckWitness(request.Witness); err != nil {
+		return err
+	}
+	report := diskReport{address: request.Registration.Address, term: status.Term}
+	if request.Report.Tail != nil {
+		report.tail = request.Report.Tail.ID
+	}
+	if request.Cluster == 0 || request.Cluster == c.config.Index.GetState().Cluster {
+		c.runLocked(func() { c.reports[request.Registration.Disk] = report })
+	}
+	return nil
+}
+
+// locateNode does not rely on the placement map alone, which a cold start cannot update.
+func (c *Core) locateNode(node recoverylog.Node) []string {
+	addresses := []string{node.Address}
+	if registered := c.config.Index.GetMap().FindNodeByDisk(node.Disk); registered != nil {
+		addresses[0] = registered.Address
+	}
+	if reported := c.reports[node.Disk].address; reported != "" && reported != addresses[0] {
+		addresses = append(addresses, reported)
+	}
+	return addresses
+}
+
+func (c *Core) listDataAddresses() (addresses []string) {
+	for node := range c.config.Index.GetMap().Nodes() {
+		addresses = append(addresses, node.Address)
+	}
+	for _, report := range c.reports {
+		addresses = append(addresses, report.address)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// isReplaced reports whether the node's tail file is lost for good. A dead node may return, and so is not replaced.
+func (c *Core) isReplaced(node recoverylog.Node) bool {
+	registered, reportedTail := c.config.Index.GetMap().FindNodeByDisk(node.Disk), c.reports[node.Disk].tail
+	return registered == nil || !hasJoined(registered) || (reportedTail != 0 && reportedTail != node.Tail)
+}
+
+func hasJoined(node *ring.Node) bool {
+	return node.State == ring.NodeActive || node.State == ring.NodeRetiring
+}

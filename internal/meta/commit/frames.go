@@ -1,0 +1,126 @@
+package commit
+
+import (
+	"errors"
+	"slices"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus/replica"
+)
+
+// maxFrameBytes bounds the entries of a frame, unless a single one is larger.
+const maxFrameBytes = 2 << 20
+
+// frameWriter is a leader's position in one epoch.
+type frameWriter struct {
+	epoch recoverylog.Epoch
+	// stored is where the next frame begins.
+	stored model.EntryID
+	// needsFrame asks for a frame even without entries. After it, a search needs only the present log nodes.
+	needsFrame bool
+	// acknowledged holds the end of the newest frame that each node has synced for this writer.
+	acknowledged map[recoverylog.TailID]uint64
+}
+
+func newFrameWriter(epoch recoverylog.Epoch, stored model.EntryID) *frameWriter {
+	return &frameWriter{epoch: epoch, stored: stored, acknowledged: map[recoverylog.TailID]uint64{}}
+}
+
+// startFrame sends the applied entries after the last frame, unless one is in flight.
+func (l *leadership) startFrame() {
+	c, w := l.core, l.writer
+	if w == nil || l.sender.current != nil || (w.stored.Index >= uint64(c.status.Witness.Index) && !w.needsFrame) {
+		return
+	}
+	logNodes := c.getLogNodes()
+	if len(logNodes.Current.Nodes) == 0 || model.LogIndex(w.stored.Index) < getEarliestStart(logNodes) {
+		return // advance drops the epoch.
+	}
+	frame, key, err := c.buildFrame(w, logNodes)
+	if err != nil {
+		return // The member is stopping.
+	}
+	header := frame.Header
+	sendFrame := newFrameSender(c.startCall, frame, key, func() { l.handleRefusal(w) })
+	l.sender.startDelivery(&delivery{
+		nodes: header.Nodes, isReplaced: c.isReplaced,
+		send: func(node recoverylog.Node, address string, done func(error)) {
+			sendFrame(node, address, func(err error) {
+				if err == nil {
+					w.acknowledged[node.Tail] = max(w.acknowledged[node.Tail], header.Last.Index)
+				}
+				done(err)
+			})
+		},
+		complete: func() {
+			w.needsFrame = w.stored.Index < uint64(logNodes.ChangedAt) && header.Last.Index >= uint64(logNodes.ChangedAt)
+			w.stored, l.progress.Epoch, l.progress.Stored = header.Last, w.epoch, header.Last
+			c.storedHeader.Store(&header)
+			c.adoptStored(header.Last)
+		},
+	})
+}
+
+func (c *Core) buildFrame(w *frameWriter, logNodes *indexcmd.LogNodes) (*recoverylog.Frame, *model.DataKey, error) {
+	previousIndex, lastIndex := model.LogIndex(w.stored.Index), c.status.Witness.Index
+	if previousIndex < logNodes.ChangedAt {
+		lastIndex = min(lastIndex, logNodes.ChangedAt)
+	}
+	state := c.config.Index.GetState()
+	frame := &recoverylog.Frame{Header: recoverylog.FrameHeader{
+		Cluster: state.Cluster, Lineage: state.Lineage, Epoch: w.epoch, Previous: w.stored, Last: w.stored,
+		Nodes: logNodes.GetSetAfter(previousIndex), Members: c.status.Members,
+		NewestSegment: c.config.Index.GetNewestSegment(previousIndex),
+	}}
+	header, key := &frame.Header, findKey(c.config.Index.ListDataKeys(), state.SealingKey)
+	if lastIndex > previousIndex {
+		entries, err := c.config.Storage.ReadEntries(uint64(previousIndex), uint64(lastIndex), maxFrameBytes)
+		switch {
+		case errors.Is(err, replica.ErrTruncated) || (err == nil && key == nil):
+			// The position alone still exposes a rollback. A restore needs a checkpoint after the gap.
+			header.Last = c.findEntry(lastIndex)
+			header.Previous = header.Last
+			c.config.Logger.Warn("the recovery log has a gap", "after_index", previousIndex, "last_index", lastIndex)
+		case err != nil:
+			return nil, nil, err
+		default:
+			frame.Entries, header.Last = recoverylog.SealEntries(key, entries), entries[len(entries)-1].ID
+		}
+	}
+	header.NextNodes = logNodes.GetSetAfter(model.LogIndex(header.Last.Index))
+	for _, node := range header.Nodes.Nodes {
+		header.Acknowledged = append(header.Acknowledged, w.acknowledged[node.Tail])
+	}
+	return frame, key, nil
+}
+
+func (l *leadership) handleRefusal(refused *frameWriter) {
+	if l.writer == refused && l.core.leadership == l {
+		l.dropEpoch()
+		l.revokeConfirmation()
+	}
+}
+
+// probeLogNodes finds failed nodes before a commit does, and a higher epoch while no frame is due.
+func (l *leadership) probeLogNodes(logNodes *indexcmd.LogNodes) {
+	c, w, nodes := l.core, l.writer, logNodes.Current.Nodes
+	if w != nil && model.LogIndex(w.stored.Index) < logNodes.ChangedAt {
+		nodes = slices.Concat(logNodes.Former.Nodes, nodes)
+	}
+	l.sender.probeNodes(nodes, func(node recoverylog.Node, address string, done func(error)) {
+		request := &wire.SealTailRequest{Cluster: c.config.Index.GetState().Cluster}
+		startCall(c.startCall, address, request, func(state *wire.TailState, err error) {
+			if err == nil && state.Tail != node.Tail {
+				err = errOtherTail
+			} else if err == nil && w != nil && state.PromisedEpoch > w.epoch {
+				l.handleRefusal(w)
+			}
+			done(err)
+		})
+	})
+}
+
+var errOtherTail = errors.New("the data node has another tail file")

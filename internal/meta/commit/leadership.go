@@ -1,0 +1,243 @@
+package commit
+
+import (
+	"strings"
+	"time"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	// coldStartTimeout is how long requests wait for a cold start before they get its refusal.
+	coldStartTimeout = 500 * time.Millisecond
+	// maxListedNodeCount bounds the names in a refusal.
+	maxListedNodeCount = 20
+)
+
+// leadership is a Core during one term that it leads.
+type leadership struct {
+	core      *Core
+	term      uint64
+	startedAt time.Time
+	// progress has an epoch only once a frame of that epoch is stored. pushed is its last copy that was sent.
+	progress, pushed wire.LogProgress
+	pushedAt         time.Time
+	inheritance      inheritance
+
+	// search is nil unless the leader needs an epoch. It belongs to the log nodes of searchedChange.
+	search          *Search
+	searchedChange  model.LogIndex
+	searchStartedAt time.Time
+	// hasSealed ends the inheritance. isConfirmedBySeal lasts only while the search keeps its epoch.
+	hasSealed, isConfirmedBySeal bool
+	isCheckingEnd                bool
+
+	// writer is nil without an epoch.
+	writer *frameWriter
+	sender *sender
+}
+
+func newLeadership(c *Core) *leadership {
+	return &leadership{
+		core: c, term: c.status.Term, startedAt: c.config.ReadClock(),
+		progress:    wire.LogProgress{Group: c.status.Witness.Group, Term: c.status.Term},
+		inheritance: inheritance{answers: map[string]*wire.LogProgress{}},
+		sender:      newSender(c.config.ReadClock, c.config.Random, c.locateNode),
+	}
+}
+
+func (l *leadership) advance() {
+	logNodes := l.core.getLogNodes()
+	if !l.progress.IsConfirmed && !l.hasSealed {
+		if inherited, isFound := l.pollVoters(); isFound {
+			l.confirmTerm("the voters remember the former leader")
+			l.progress.Stored, l.search = inherited.Stored, nil
+			if inherited.Epoch != 0 {
+				l.progress.Epoch, l.writer = inherited.Epoch, newFrameWriter(inherited.Epoch, inherited.Stored)
+			}
+		}
+	}
+	if len(logNodes.Current.Nodes) == 0 {
+		l.dropEpoch()
+		if !l.progress.IsConfirmed && l.core.mayStartWithoutLogNodes() {
+			l.confirmTerm("the data nodes have no newer witness")
+		}
+		return
+	}
+	if l.writer != nil && model.LogIndex(l.writer.stored.Index) < getEarliestStart(logNodes) {
+		// The voters have missed a change of the log nodes, and so perhaps a change of the epoch.
+		l.dropEpoch()
+	}
+	if l.writer == nil && (l.progress.IsConfirmed || l.inheritance.isOver || l.hasSealed) {
+		l.advanceSearch(logNodes)
+	}
+	l.sender.advance()
+	l.startFrame()
+	l.probeLogNodes(logNodes)
+}
+
+func (l *leadership) confirmTerm(reason string) {
+	if !l.progress.IsConfirmed {
+		l.core.config.Logger.Info("confirmed the log", "term", l.term, "reason", reason)
+	}
+	l.progress.IsConfirmed, l.progress.IsRevoked = true, false
+}
+
+func (l *leadership) dropEpoch() {
+	l.progress.Epoch, l.writer, l.search, l.sender.current = 0, nil, nil, nil
+}
+
+// revokeConfirmation follows the news of a higher epoch. Another group may be acknowledging commits already.
+func (l *leadership) revokeConfirmation() {
+	l.core.config.Logger.Warn("a log node has promised a higher epoch; searching for the end of the recovery log")
+	l.progress.IsConfirmed, l.progress.IsRevoked, l.hasSealed, l.isConfirmedBySeal = false, true, true, false
+	l.core.memory.confirmed = wire.LogProgress{}
+}
+
+// advanceSearch runs a cold start, or gives an epoch to a confirmed leader that has none.
+func (l *leadership) advanceSearch(logNodes *indexcmd.LogNodes) {
+	c := l.core
+	if l.search == nil || l.searchedChange != logNodes.ChangedAt {
+		// The first log nodes owe nothing to earlier ones, which a restore or an operator has given up.
+		l.search = c.newSearch(logNodes, l.progress.IsConfirmed && len(logNodes.Former.Nodes) == 0)
+		l.searchedChange, l.searchStartedAt = logNodes.ChangedAt, c.config.ReadClock()
+	}
+	l.search.Advance()
+	phase, end := l.search.GetPhase(), l.search.GetEnd()
+	if phase < PhaseStoring && l.isConfirmedBySeal {
+		l.revokeConfirmation()
+	}
+	if phase == PhaseReading || phase == PhaseSealing || !l.checkEnd(end) {
+		return
+	}
+	if phase == PhaseFound {
+		l.hasSealed = true
+		l.search.Seal()
+		return
+	}
+	l.isConfirmedBySeal = l.isConfirmedBySeal || !l.progress.IsConfirmed
+	l.confirmTerm("the log nodes are sealed")
+	if end != nil && end.Previous.Index > l.progress.Stored.Index {
+		l.progress.Stored = end.Previous
+	}
+	if phase == PhaseDone {
+		start := c.findEntry(logNodes.ChangedAt)
+		if end != nil {
+			start = end.Last
+		}
+		c.config.Logger.Info("began an epoch of the recovery log", "epoch", l.search.GetEpoch(), "index", start.Index)
+		l.writer, l.search, l.isConfirmedBySeal = newFrameWriter(l.search.GetEpoch(), start), nil, false
+		l.writer.needsFrame = true
+	}
+}
+
+func (c *Core) newSearch(logNodes *indexcmd.LogNodes, awaitsOnlyOwnSets bool) *Search {
+	state := c.config.Index.GetState()
+	return NewSearch(SearchConfig{
+		Cluster: state.Cluster, Network: c.startCall, ReadClock: c.config.ReadClock, Random: c.config.Random,
+		ListAddresses: c.listDataAddresses, ListKeys: c.config.Index.ListDataKeys, IsReplaced: c.isReplaced,
+		OwnSets: []recoverylog.NodeSet{logNodes.Former, logNodes.Current}, AwaitsOnlyOwnSets: awaitsOnlyOwnSets,
+		IsObsolete: func(header *recoverylog.FrameHeader) bool {
+			return header.Lineage < state.Lineage ||
+				(header.Lineage == state.Lineage && c.holdsEntry(header.Last, getEarliestStart(logNodes)-1))
+		},
+	})
+}
+
+// findEntry returns the applied entry at index, or the last one if the log no longer knows that term.
+func (c *Core) findEntry(index model.LogIndex) model.EntryID {
+	if term, isKnown := c.config.Storage.GetHistory().FindTerm(uint64(index)); isKnown {
+		return model.EntryID{Term: term, Index: uint64(index)}
+	}
+	return c.status.Witness.GetEntryID()
+}
+
+// checkEnd reports whether the log holds end, which may be nil, and otherwise fences this member. It first makes sure
+// that it still leads, because the frame could be that of its successor.
+func (l *leadership) checkEnd(end *recoverylog.FrameHeader) bool {
+	c := l.core
+	isSuperseded := end != nil && end.Lineage != c.config.Index.GetState().Lineage
+	isHeld := func() bool { return end == nil || (!isSuperseded && c.holdsEntry(end.Last, c.status.Witness.Index)) }
+	if isHeld() || l.isCheckingEnd {
+		return isHeld()
+	}
+	l.isCheckingEnd = true
+	c.runAfterUnlock(func() {
+		c.config.Member.Read(func(err error) {
+			c.runLocked(func() {
+				if l.isCheckingEnd = false; err == nil && c.leadership == l && !isHeld() {
+					fence := model.Fence{MissingEntry: end.Last, IsFork: true, IsSuperseded: isSuperseded}
+					c.runAfterUnlock(func() { c.config.Member.Fence(fence) })
+				}
+			})
+		})
+	})
+	return false
+}
+
+// informElections tells a restarted member without a leader where the recovery log ends. It then votes for no
+// candidate whose log ends before, so one old disk does not fork the log while a newer one is merely down.
+func (c *Core) informElections() {
+	logNodes := c.getLogNodes()
+	if c.hasInformedElections || c.memory.confirmed.IsConfirmed || c.status.Leader != "" || !c.status.IsInitialized ||
+		c.status.IsFenced || len(logNodes.Current.Nodes) == 0 {
+		c.electionSearch = nil
+		return
+	}
+	if c.electionSearch == nil {
+		c.electionSearch = c.newSearch(logNodes, false)
+	}
+	if c.electionSearch.Advance(); c.electionSearch.GetPhase() != PhaseFound {
+		return
+	}
+	c.hasInformedElections = true
+	if end := c.electionSearch.GetEnd(); end != nil && end.Lineage == c.config.Index.GetState().Lineage {
+		witness := c.buildWitness(end.Last)
+		c.runAfterUnlock(func() { _ = c.config.Member.CheckWitness(witness) }) // Only its effect on the votes matters.
+	}
+}
+
+// assessProblems returns the values of summary.problem and summary.writeRefusal.
+func (l *leadership) assessProblems() (problem, writeRefusal error) {
+	c, now := l.core, l.core.config.ReadClock()
+	logNodes := c.getLogNodes()
+	hasLogNodes := len(logNodes.Current.Nodes) > 0
+	switch {
+	case hasLogNodes && l.writer != nil:
+		return l.sender.assessQuorum(logNodes.GetSetAfter(model.LogIndex(l.writer.stored.Index)), true)
+	case !hasLogNodes && l.progress.IsConfirmed && c.witnesses.sender.current != nil:
+		return c.witnesses.sender.assessQuorum(c.witnesses.sender.current.nodes, false)
+	case !hasLogNodes && l.progress.IsConfirmed:
+		return nil, nil
+	case !hasLogNodes && now.Sub(l.startedAt) >= coldStartTimeout:
+		problem = newRollbackCheckError(c.listUncheckedNodes())
+	case l.search == nil || now.Sub(l.searchStartedAt) < coldStartTimeout:
+		return nil, errStarting
+	case l.progress.IsConfirmed:
+		problem = newWriteQuorumError(l.search.ListSilentNodes())
+	default:
+		problem = newRollbackCheckError(l.search.ListSilentNodes())
+	}
+	return problem, problem
+}
+
+var errStarting error = model.Errorf(model.CodeUnavailable, "the metadata leader is opening the recovery log")
+
+func formatNames(names []string) string {
+	return strings.Join(names[:min(len(names), maxListedNodeCount)], ", ")
+}
+
+func newRollbackCheckError(names []string) error {
+	return model.Errorf(model.CodeUnavailable,
+		"%s while %d data nodes are silent (%s); start them, or run 'photostore member confirm' "+
+			"if no metadata disk was rolled back", wire.RollbackCheckReason, len(names), formatNames(names))
+}
+
+func newWriteQuorumError(names []string) error {
+	return model.Errorf(model.CodeUnavailable,
+		"%s while %d log nodes are silent (%s); start them, or run 'photostore member confirm' if they are lost",
+		wire.WriteQuorumReason, len(names), formatNames(names))
+}

@@ -1,0 +1,108 @@
+package commit
+
+import (
+	"time"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/quorumread"
+	"photostore/internal/cluster/wire"
+)
+
+// placementTimeout bounds the wait of a heartbeat or of a placement map, which a failure makes urgent.
+const placementTimeout = 250 * time.Millisecond
+
+// FinishRead completes the response to request, which was read from the index after a read barrier.
+//
+// Two reads are answered although their view is not stored, because no other read could start without them. The bare
+// state names the leader and only a stored entry. The placement map is marked, and only says where to look.
+func (c *Core) FinishRead(request *wire.ReadRequest, response *wire.ReadResponse, done func(error)) {
+	if err := c.config.Member.CheckWitness(request.Witness); err != nil {
+		done(err)
+		return
+	}
+	status := c.config.Member.GetStatus()
+	c.observeWitness(request.Witness, &status)
+	finish := func(err error) {
+		response.State = c.DescribeState(response.State)
+		done(err)
+	}
+	changes, viewIndex := c.config.Storage.GetChanges(), response.State.Index
+	var lastChange model.LogIndex
+	rowQueryCount := 0
+	for index := range request.Queries {
+		if query := &request.Queries[index]; query.Resolve == nil || *query.Resolve != (indexquery.ResolveQuery{}) {
+			lastChange, rowQueryCount = max(lastChange, min(findLastChange(changes, query), viewIndex)), rowQueryCount+1
+		}
+	}
+	switch {
+	case rowQueryCount == 0:
+		finish(nil)
+	case len(request.Queries) == 1 && request.Queries[0].MapSince != nil:
+		c.AwaitStored(lastChange, placementTimeout, func(err error) {
+			response.IsUnstored = err != nil
+			c.AwaitStored(0, WaitTimeout, finish)
+		})
+	default:
+		c.AwaitStored(lastChange, WaitTimeout, finish)
+	}
+}
+
+// findLastChange bounds the last entry that can change the answer to query. A query that it does not list depends
+// on every entry.
+func findLastChange(changes *quorumread.ChangeTable, query *indexquery.Query) model.LogIndex {
+	switch {
+	case query.Resolve != nil:
+		return changes.FindKeyChange(query.Resolve.Key)
+	case query.ListBuckets, query.ListAccessKeys, query.DataKeys, query.Restores:
+		return changes.GetConfigChange()
+	case query.ListObjects != nil, query.ListUploads != nil, query.ListParts != nil, query.Manifests != nil,
+		query.BucketUsage, query.Settings:
+		return changes.GetClientChange()
+	case query.MapSince != nil:
+		return changes.GetControlChange()
+	}
+	return ^model.LogIndex(0)
+}
+
+// AnswerQuorumRead serves wire.MethodQuorumRead, and never waits. answer is replica.Storage.AnswerQuorumRead.
+func (c *Core) AnswerQuorumRead(
+	request *quorumread.Request, answer func() (*quorumread.Response, error),
+) (*quorumread.Response, error) {
+	status := c.config.Member.GetStatus()
+	// Raft keeps every commit in the log of a member that has run since a confirmed term.
+	if !c.isSatisfied(&waiter{group: status.Witness.Group}) {
+		return nil, errUnconfirmed
+	}
+	if err := CheckIndexesAgree(&status); err != nil {
+		return nil, err
+	}
+	response, err := answer()
+	if err != nil {
+		return nil, err
+	}
+	c.observeWitness(request.Witness, &status)
+	if storedIndex := c.GetStoredIndex(); response.Applied.Index > storedIndex {
+		// The table is read after the view, so it has every entry of the view.
+		changes := c.config.Storage.GetChanges()
+		for position := range request.Lookups {
+			if changes.FindKeyChange(request.Lookups[position].Key) > storedIndex {
+				response.Unstored = append(response.Unstored, position)
+			}
+		}
+	}
+	response.State = c.DescribeState(response.State)
+	return response, nil
+}
+
+// FinishHeartbeat completes a reply, whose assignment and settings let a data node delete blobs.
+func (c *Core) FinishHeartbeat(reply *wire.HeartbeatReply, done func(error)) {
+	changes := c.config.Storage.GetChanges()
+	// The map and the settings were read after the state.
+	_, appliedIndex := c.config.Index.GetLogNodes()
+	lastChange := min(max(changes.GetControlChange(), changes.GetConfigChange()), appliedIndex)
+	c.AwaitStored(lastChange, placementTimeout, func(err error) {
+		reply.State = c.DescribeState(reply.State)
+		done(err)
+	})
+}
