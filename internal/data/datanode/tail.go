@@ -23,9 +23,8 @@ import (
 )
 
 const (
-	// DefaultLogBytes and MinLogBytes are values of LogConfig.SizeBytes.
-	DefaultLogBytes = 1 << 30
-	MinLogBytes     = 16 << 20
+	defaultLogBytes = 1 << 30
+	minLogBytes     = 16 << 20
 	// The tail file takes at most 1/logShareDivisor of LogConfig.SizeBytes, or else 1/diskShareDivisor of the data
 	// disk, which is well within the headroom that the blobs leave.
 	logShareDivisor  = 4
@@ -39,7 +38,7 @@ const (
 // LogConfig configures the durable directory on an SSD. The zero value means none.
 type LogConfig struct {
 	Directory string
-	// SizeBytes defaults to DefaultLogBytes.
+	// SizeBytes defaults to defaultLogBytes.
 	SizeBytes int64
 }
 
@@ -47,8 +46,8 @@ func (c LogConfig) validate() error {
 	switch {
 	case c.SizeBytes != 0 && c.Directory == "":
 		return fmt.Errorf("--log-size is %d bytes, but --log-dir is missing", c.SizeBytes)
-	case c.SizeBytes != 0 && c.SizeBytes < MinLogBytes:
-		return fmt.Errorf("--log-size is %d bytes, and must be at least %s", c.SizeBytes, humanize.IBytes(MinLogBytes))
+	case c.SizeBytes != 0 && c.SizeBytes < minLogBytes:
+		return fmt.Errorf("--log-size is %d bytes, and must be at least %s", c.SizeBytes, humanize.IBytes(minLogBytes))
 	}
 	return nil
 }
@@ -79,7 +78,7 @@ func (n *node) openTail(config *Config) (closeTail func() error, err error) {
 	}
 	options := logtail.Options{
 		FS: config.FS, Directory: config.Log.Directory, Disk: disk, Logger: n.logger, DrawID: model.DrawID,
-		MaxSizeBytes: min(cmp.Or(config.Log.SizeBytes, DefaultLogBytes)/logShareDivisor, logtail.MaxSizeBytes),
+		MaxSizeBytes: min(cmp.Or(config.Log.SizeBytes, defaultLogBytes)/logShareDivisor, logtail.MaxSizeBytes),
 	}
 	if options.Directory == "" {
 		options.Directory, options.Queue = config.Directory, n.queue
@@ -88,7 +87,8 @@ func (n *node) openTail(config *Config) (closeTail func() error, err error) {
 		}
 	}
 	n.tail = &tailServer{
-		node: n, file: logtail.Open(options), hasLogDirectory: config.Log.Directory != "", slot: semaphore.NewWeighted(1),
+		node: n, file: logtail.Open(options), hasLogDirectory: config.Log.Directory != "",
+		slot: semaphore.NewWeighted(1),
 	}
 	return func() error { return errors.Join(n.tail.file.Close(), lock.Close()) }, nil
 }
@@ -98,16 +98,19 @@ func (s *tailServer) registerHandlers(server *rpc.Server) {
 		func(ctx context.Context, request *wire.AppendFrameRequest) (*wire.TailState, error) {
 			return callTail(ctx, s, request.Frame.Header.Cluster, request, s.appendFrame)
 		})
-	wire.MethodSealTail.Handle(server, func(ctx context.Context, request *wire.SealTailRequest) (*wire.TailState, error) {
-		return callTail(ctx, s, request.Cluster, request, s.file.Seal)
-	})
-	wire.MethodReadTail.Handle(server, func(ctx context.Context, request *wire.ReadTailRequest) (*wire.TailPage, error) {
-		return callTail(ctx, s, request.Cluster, request, s.file.Read)
-	})
+	wire.MethodSealTail.Handle(server,
+		func(ctx context.Context, request *wire.SealTailRequest) (*wire.TailState, error) {
+			return callTail(ctx, s, request.Cluster, request, s.file.Seal)
+		})
+	wire.MethodReadTail.Handle(server,
+		func(ctx context.Context, request *wire.ReadTailRequest) (*wire.TailPage, error) {
+			return callTail(ctx, s, request.Cluster, request, s.file.Read)
+		})
 }
 
 func callTail[Request, Response any](
-	ctx context.Context, s *tailServer, cluster model.ClusterID, request *Request, call func(*Request) (*Response, error),
+	ctx context.Context, s *tailServer, cluster model.ClusterID, request *Request,
+	call func(*Request) (*Response, error),
 ) (*Response, error) {
 	if own := s.node.store.GetIdentity().ClusterID; own != 0 && cluster != 0 && cluster != own {
 		return nil, model.Errorf(model.CodeWrongCluster, "data node %s belongs to cluster %016x, expected %016x",
@@ -120,12 +123,13 @@ func callTail[Request, Response any](
 	return call(request)
 }
 
-// appendFrame first stores the frame's data key (invariant I11). It cannot ask the index, whose answers wait for frames.
+// appendFrame first stores the frame's data key (invariant I11). The index would wait for the frame.
 func (s *tailServer) appendFrame(request *wire.AppendFrameRequest) (*wire.TailState, error) {
 	keys, id := s.node.keys, request.Frame.Entries.Seal.Key
 	if len(request.Frame.Entries.Ciphertext) > 0 && !keys.store.HasKey(id) && request.Tail == s.file.GetStatus().ID {
 		if request.Key == nil || request.Key.ID != id {
-			return nil, model.Errorf(model.CodeInvalidArgument, "the disk and the request lack the frame's data key %s", id)
+			return nil, model.Errorf(model.CodeInvalidArgument, "the disk and the request lack the frame's data key %s",
+				id)
 		}
 		if _, err := keys.saveKeys([]model.DataKey{*request.Key}); err != nil {
 			return nil, model.Errorf(model.CodeUnavailable, "the frame's data key is not on this disk: %v", err)

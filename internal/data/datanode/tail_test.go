@@ -47,7 +47,8 @@ func TestTailWorksWithoutAMetadataNodeAndMovesToALogDirectory(t *testing.T) {
 	c.startNode(model.CodeUnavailable)
 	var page *wire.TailPage
 	c.waitUntil(func() bool { // The first call may use the connection to the former process.
-		page, err = wire.MethodReadTail.Call(t.Context(), c.client, c.config.ListenAddress, &wire.ReadTailRequest{Cluster: 7})
+		page, err = wire.MethodReadTail.Call(t.Context(), c.client, c.config.ListenAddress,
+			&wire.ReadTailRequest{Cluster: 7})
 		return err == nil
 	})
 	require.Equal(t, []recoverylog.Frame{request.Frame}, page.Frames)

@@ -24,7 +24,8 @@ func (h *host) getPath(name string) string { return filepath.Join(h.root, name) 
 // start opens and closes the log directory of a disk, and returns the move that it made, if any.
 func (h *host) start(disk model.DiskID, dataName, logName string) (move []string, err error) {
 	options := Options{
-		FS: vfs.Default, DataDirectory: h.getPath(dataName), Disk: disk, Logger: slog.New(slog.NewTextHandler(&h.log, nil)),
+		FS: vfs.Default, DataDirectory: h.getPath(dataName), Disk: disk,
+		Logger: slog.New(slog.NewTextHandler(&h.log, nil)),
 		MoveFiles: func(source, destination string) error {
 			move = []string{filepath.Base(source), filepath.Base(destination)}
 			return nil

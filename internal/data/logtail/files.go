@@ -50,7 +50,8 @@ func (f *openFiles) open(options Options) (err error) {
 	if f.writer, err = options.FS.OpenReadWrite(options.getPath(FileName), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	if f.marker, err = options.FS.OpenReadWrite(options.getPath(markerFileName), vfs.WriteCategoryUnspecified); err != nil {
+	f.marker, err = options.FS.OpenReadWrite(options.getPath(markerFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return err
 	}
 	f.inode, err = readInode(options)
@@ -141,7 +142,8 @@ func (t *Tail) openFile() error {
 	if t.failure = nil; isComplete {
 		return t.reopenFiles()
 	}
-	t.options.Logger.Error("the tail file is damaged, and continues under a new ID", "path", t.options.getPath(FileName))
+	t.options.Logger.Error("the tail file is damaged, and continues under a new ID", "path",
+		t.options.getPath(FileName))
 	t.state.Sequence = sequence
 	if err = t.files.open(t.options); err == nil {
 		t.state = t.drawIdentity(t.state)
@@ -190,7 +192,9 @@ func (t *Tail) createFile(previous state) error {
 	created.pages.claimExtent(pages)
 	data = append(data, make([]byte, len(created.pages.states)*pageSize-len(data))...)
 	err := t.options.Queue.RunOperation(diskqueue.Commit, diskqueue.Other, int64(len(data)), func() error {
-		return replaceFile(t.options, FileName, func(path string) error { return fsync.WriteFile(t.options.FS, path, data) })
+		return replaceFile(t.options, FileName, func(path string) error {
+			return fsync.WriteFile(t.options.FS, path, data)
+		})
 	})
 	if err != nil {
 		return t.describeError(err)
@@ -253,7 +257,9 @@ func Move(fileSystem vfs.FS, source, destination string) error {
 		err = fsync.WriteFile(fileSystem, to.getPath(markerFileName), encodeEnvelope(codec.Marshal(syncedSequence)))
 	}
 	if err == nil {
-		err = replaceFile(to, FileName, func(path string) error { return vfs.Copy(fileSystem, from.getPath(FileName), path) })
+		err = replaceFile(to, FileName, func(path string) error {
+			return vfs.Copy(fileSystem, from.getPath(FileName), path)
+		})
 	}
 	if err == nil {
 		err = fsync.SyncDirectory(fileSystem, destination)

@@ -128,7 +128,8 @@ func (t *Tail) Append(request *wire.AppendFrameRequest) (*wire.TailState, error)
 		return nil, err
 	}
 	if request.Tail != t.state.Tail {
-		return nil, model.Errorf(model.CodeNotFound, "the tail file is %016x, expected %016x", t.state.Tail, request.Tail)
+		return nil, model.Errorf(model.CodeNotFound, "the tail file is %016x, expected %016x", t.state.Tail,
+			request.Tail)
 	}
 	if header.Epoch < t.state.PromisedEpoch {
 		return t.describeState(), nil
@@ -192,7 +193,9 @@ func (t *Tail) Seal(request *wire.SealTailRequest) (*wire.TailState, error) {
 		return nil, err
 	}
 	if request.Epoch > t.state.PromisedEpoch {
-		err := t.writeRecord(nil, func(next *state) { next.Cluster, next.PromisedEpoch = request.Cluster, request.Epoch })
+		err := t.writeRecord(nil, func(next *state) {
+			next.Cluster, next.PromisedEpoch = request.Cluster, request.Epoch
+		})
 		if err != nil {
 			return nil, err
 		}

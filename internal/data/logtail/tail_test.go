@@ -69,7 +69,8 @@ func buildContent(index uint64, size int) []byte {
 func buildFrame(epoch recoverylog.Epoch, index, segmentEnd uint64, size int) recoverylog.Frame {
 	return recoverylog.Frame{
 		Header: recoverylog.FrameHeader{
-			Cluster: testCluster, Epoch: epoch, Previous: model.EntryID{Index: index - 1}, Last: model.EntryID{Index: index},
+			Cluster: testCluster, Epoch: epoch, Previous: model.EntryID{Index: index - 1},
+			Last:          model.EntryID{Index: index},
 			NewestSegment: recoverylog.SegmentRef{Last: model.EntryID{Index: segmentEnd}},
 		},
 		Entries: recoverylog.SealedEntries{Ciphertext: buildContent(index, size)},
@@ -408,7 +409,8 @@ func FuzzOpenAcceptsAnyFile(f *testing.F) {
 	f.Add(codec.Marshal(valid), record{State: state{Tail: 1, Disk: 1, Sequence: 1}}.encode()[:64])
 	f.Fuzz(func(t *testing.T, body, prefix []byte) {
 		subject := newFixture(t, MaxSizeBytes)
-		content := slices.Concat(prefix, make([]byte, countPages(len(prefix))*pageSize-len(prefix)), encodeEnvelope(body))
+		content := slices.Concat(prefix, make([]byte, countPages(len(prefix))*pageSize-len(prefix)),
+			encodeEnvelope(body))
 		require.NoError(t, fsync.WriteFile(subject.files, testPath, content))
 		subject.reopen()
 		require.NotZero(t, subject.GetStatus().ID)

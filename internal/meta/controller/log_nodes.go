@@ -135,12 +135,15 @@ func (f fleetReport) isTailWorking(node *ring.Node, id recoverylog.TailID) bool 
 }
 
 // selectWorkingLogNodes returns a predicate that is false for the nodes in absentIDs too.
-func (f fleetReport) selectWorkingLogNodes(placementMap *ring.Map, absentIDs []model.NodeID) func(recoverylog.Node) bool {
+func (f fleetReport) selectWorkingLogNodes(
+	placementMap *ring.Map, absentIDs []model.NodeID,
+) func(recoverylog.Node) bool {
 	isWorking := map[recoverylog.TailID]bool{}
 	return func(member recoverylog.Node) bool {
 		if _, isKnown := isWorking[member.Tail]; !isKnown {
 			node := placementMap.FindNodeByDisk(member.Disk)
-			isWorking[member.Tail] = node != nil && !slices.Contains(absentIDs, node.ID) && f.isTailWorking(node, member.Tail)
+			isWorking[member.Tail] = node != nil && !slices.Contains(absentIDs, node.ID) &&
+				f.isTailWorking(node, member.Tail)
 		}
 		return isWorking[member.Tail]
 	}

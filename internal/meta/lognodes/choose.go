@@ -191,7 +191,9 @@ func buildNodeSet(chosen []*Candidate, replicaCount int) recoverylog.NodeSet {
 	var nodes []recoverylog.Node
 	for _, candidate := range chosen {
 		node := candidate.Node
-		node.Domain = slices.IndexFunc(chosen, func(c *Candidate) bool { return c.Path[level] == candidate.Path[level] })
+		node.Domain = slices.IndexFunc(chosen, func(c *Candidate) bool {
+			return c.Path[level] == candidate.Path[level]
+		})
 		nodes = append(nodes, node)
 	}
 	set := recoverylog.NewNodeSet(nodes, replicaCount)

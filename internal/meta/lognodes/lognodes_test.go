@@ -30,7 +30,9 @@ func commitChoice(candidates []Candidate) (recoverylog.NodeSet, []Candidate) {
 	set := Choose(candidates, 3)
 	for index := range candidates {
 		candidate := &candidates[index]
-		candidate.IsInSet = slices.ContainsFunc(set.Nodes, func(n recoverylog.Node) bool { return n.Tail == candidate.Tail })
+		candidate.IsInSet = slices.ContainsFunc(set.Nodes, func(n recoverylog.Node) bool {
+			return n.Tail == candidate.Tail
+		})
 		if candidate.IsInSet && candidate.Fitness == FitnessDoubtful {
 			candidate.Fitness = FitnessGood
 		}
@@ -143,7 +145,8 @@ func TestToleratedFailuresAreTheWorstCase(t *testing.T) {
 			}
 		}
 		forWrites, forColdStart := CountToleratedFailures(set, selectSurvivors(0))
-		require.Equal(t, []int{expectedForWrites, expectedForColdStart}, []int{forWrites, forColdStart}, "seed %d", seed)
+		require.Equal(t, []int{expectedForWrites, expectedForColdStart}, []int{forWrites, forColdStart}, "seed %d",
+			seed)
 	}
 }
 

@@ -29,7 +29,9 @@ func countFailures(
 	}
 	failureCount := -1
 	for ; len(survivors) > 0 && isSufficient(isSurvivor); failureCount++ {
-		failed := slices.MinFunc(survivors, func(a, b recoverylog.Node) int { return cmp.Compare(countPeers(a), countPeers(b)) })
+		failed := slices.MinFunc(survivors, func(a, b recoverylog.Node) int {
+			return cmp.Compare(countPeers(a), countPeers(b))
+		})
 		survivors = slices.DeleteFunc(survivors, func(node recoverylog.Node) bool { return node == failed })
 	}
 	return failureCount
