@@ -28,9 +28,10 @@ mount_disks() {
   mount_devices "$disks_directory" --size-mib "$disk_size_mib" ${TRACES:+--trace-directory "$TRACES"} "${disk_flags[@]}"
 }
 
-# mount_ssds mounts an SSD for each disk, with room for its share of FLASH_PERCENT.
+# mount_ssds mounts an SSD for each disk, with room for its share of FLASH_PERCENT and for LOG_SIZE_MIB.
 mount_ssds() {
-  mount_devices "$ssds_directory" --profile ssd --size-mib $(($(compute_flash_bytes) * 5 / 4 / 2 ** 20 + 400))
+  mount_devices "$ssds_directory" --profile ssd \
+    --size-mib $(($(compute_flash_bytes) * 5 / 4 / 2 ** 20 + ${LOG_SIZE_MIB:-0} + 400))
   echo 1 | tee "$ssds_directory"/control/*/slowdown >/dev/null
 }
 
@@ -46,7 +47,7 @@ compute_flash_bytes() {
   # Each size becomes a minimum, a maximum and the deviation of a lognormal distribution.
   tr , '\n' <<<"$sizes" | sed -E 's/:.*//; s/B//g; /~/!s/$/~0/; s/^([^-]*)~/\1-\1~/; s/[-~]/ /g' |
     numfmt --from=auto --field=1-2 | awk -v copies=$((photo_count * 3)) -v disk_count="$disk_count" \
-    -v percent="$FLASH_PERCENT" '{ bytes += ($1 + $2) / 2 * exp($3 * $3 / 2) }
+    -v percent="${FLASH_PERCENT:-0}" '{ bytes += ($1 + $2) / 2 * exp($3 * $3 / 2) }
       END { printf "%.0f\n", bytes * copies / disk_count * percent / 100 }'
 }
 

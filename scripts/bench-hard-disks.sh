@@ -15,6 +15,7 @@
 #   SIZES          the renditions, with their shares of the reads
 #   FLASH_PERCENT  size of the flash caches, in percent of the preloaded replicas. Each lies on an emulated SSD,
 #                  which ssds_directory/control controls
+#   LOG_SIZE_MIB   size of each node's log directory, on the same SSD (default: none)
 #   BEFORE         shell commands that run before the preload
 #   EVENT          shell commands that run beside the load, such as 'sleep 10; set_slowdown 10 3' or
 #                  'sleep 10; kill -KILL $(list_pids name data-3)'
@@ -32,11 +33,15 @@ if [ -n "${PHOTOSTORE:-}" ] && [ -z "${GENERATOR:-}" ]; then
 fi
 
 prepare_cluster_directory() {
-  mkdir -p "$cluster_directory/flash"
+  mkdir -p "$cluster_directory/flash" "$cluster_directory/ssd"
   for number in $(seq $((disk_count + 1))); do
     mkdir "$disks_directory/disk-$number/data"
     ln -s "$disks_directory/disk-$number/data" "$cluster_directory/data-$number"
     ln -s "$ssds_directory/disk-$number" "$cluster_directory/flash/data-$number"
+    if [ -n "${LOG_SIZE_MIB:-}" ]; then
+      mkdir "$ssds_directory/disk-$number/log"
+      ln -s "$ssds_directory/disk-$number/log" "$cluster_directory/ssd/data-$number"
+    fi
   done
 }
 
@@ -57,9 +62,9 @@ sample_flash_counters() {
 trap 'stop_jobs; remove_cluster; unmount_disks; rm -rf "$directory"' EXIT
 mount_disks
 flash_flags=()
-if [ -n "${FLASH_PERCENT:-}" ]; then
+if [ -n "${FLASH_PERCENT:-}${LOG_SIZE_MIB:-}" ]; then
   mount_ssds
-  flash_flags=(--flash-size "$(compute_flash_bytes)")
+  flash_flags=(${FLASH_PERCENT:+--flash-size "$(compute_flash_bytes)"} ${LOG_SIZE_MIB:+--log-size "$LOG_SIZE_MIB"MiB})
 fi
 start_cluster --data-nodes "$disk_count" --gc-grace 5s --repair-delay 5s --node-flag gateway:--cache-size=0 \
   "${flash_flags[@]}"
