@@ -124,6 +124,8 @@ type ListObjectsQuery struct {
 	AfterVersion model.VersionID `cbor:"3,keyasint,omitempty"`
 	// IncludesOrigins asks for ObjectPage.Origins.
 	IncludesOrigins bool `cbor:"10,keyasint,omitempty"`
+	// IncludesDetails asks for ObjectPage.Details. It needs model.Format5.
+	IncludesDetails bool `cbor:"520,keyasint,omitempty"`
 }
 
 // ListedObject is the part of a manifest that a listing shows.
@@ -142,6 +144,17 @@ type ListedObject struct {
 	Origin model.VersionOrigin `cbor:"-"`
 	// TagsReplacedAt is model.AttributeHistory.GetTagsReplacedAt. It is sent in ObjectPage.TagReplacementTimes.
 	TagsReplacedAt int64 `cbor:"-"`
+	// Details is nil, or an element of ObjectPage.Details.
+	Details *VersionDetails `cbor:"-"`
+}
+
+// VersionDetails completes a ListedObject to all that distinguishes two versions for a client.
+type VersionDetails struct {
+	// FirstVersion is model.Object.GetFirstVersion.
+	FirstVersion model.VersionID  `cbor:"1,keyasint,omitempty"`
+	Attributes   model.Attributes `cbor:"2,keyasint,omitzero"`
+	// AttributesChangedAt is model.AttributeHistory.ChangedAt, or zero.
+	AttributesChangedAt int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // ObjectPage answers a ListObjectsQuery. If IsTruncated is set, NextKey and NextVersion are the
@@ -158,6 +171,8 @@ type ObjectPage struct {
 	Origins []model.VersionOrigin `cbor:"10,keyasint,omitempty"`
 	// TagReplacementTimes has ListedObject.TagsReplacedAt for each of Origins.
 	TagReplacementTimes []int64 `cbor:"160,keyasint,omitempty"`
+	// Details is empty, or has an element for each of Objects.
+	Details []VersionDetails `cbor:"520,keyasint,omitempty"`
 	// HasMovedNullVersion means that the page continues within a key whose null version may have had another position.
 	HasMovedNullVersion bool `cbor:"230,keyasint,omitempty"`
 }

@@ -42,6 +42,8 @@ type PutRequest struct {
 	// Original, unless nil, is the version whose verified body is Payload. The new version keeps its entity tag,
 	// checksum and parts.
 	Original *model.Object
+	// FirstVersion, unless zero, marks the version as a copy of the upload with that ID.
+	FirstVersion model.VersionID
 	// IsSalvageCopy is stored in the blobs' descriptors.
 	IsSalvageCopy bool
 }
@@ -71,7 +73,7 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
 			object = upload.sealer.buildSummary(hashes)
 			object.Key, object.Blobs, object.Seals = request.Key, blobs, upload.sealer.seals
-			if request.Original != nil {
+			if object.FirstVersion = request.FirstVersion; request.Original != nil {
 				object.Parts = request.Original.Parts
 			}
 			return indexcmd.Command{PutObject: &indexcmd.PutObject{

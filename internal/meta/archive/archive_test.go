@@ -56,7 +56,7 @@ func newFixture(t *testing.T, term uint64) *fixture {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, f.index.Close()) })
 	f.applyCommand(0, indexcmd.Command{Initialize: &indexcmd.Initialize{
-		Format: model.NewestFormat, PartitionCount: 1, ReplicaCount: 1,
+		Format: model.Format4, PartitionCount: 1, ReplicaCount: 1,
 		AccessKey: model.AccessKey{ID: "a", Secret: "b"},
 		Settings:  model.Settings{RepairDelay: time.Minute, GCGrace: time.Minute},
 	}})

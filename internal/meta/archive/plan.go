@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,7 +36,7 @@ func planReplay(source Source) (replayPlan, error) {
 		if !source.Until.IsZero() && candidate.createdAt.After(source.Until) {
 			continue
 		}
-		finder := cutFinder{until: source.Until}
+		finder := cutFinder{until: source.Until, clockResetIndex: source.ClockResetIndex}
 		damage := finder.scanLog(selected, source.RecoveryKey, candidate.index)
 		if damage == nil && finder.firstLateIndex == 0 {
 			damage = endDamage
@@ -97,11 +98,14 @@ func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339
 
 // cutFinder finds the first entry that was proposed after until, unless that is zero.
 //
-// Each batch has its client's clock, and about once a second one has the leader's. The leader's clock selects
-// the second and the clients' clocks the entry in it, so one wrong client moves the cut by at most a second.
-// A client and the follower whose clocks have not reached until overrule a leader whose clock has.
+// From model.Format5 on, the entry's stamp decides. An earlier batch has its client's clock, and about once a second
+// one has the leader's. The leader's clock selects the second and the clients' clocks the entry in it, so one wrong
+// client moves the cut by at most a second. A client and the follower whose clocks have not reached until overrule a
+// leader whose clock has.
 type cutFinder struct {
 	until time.Time
+	// clockResetIndex is Source.ClockResetIndex.
+	clockResetIndex model.LogIndex
 	// firstLateIndex is zero while every entry is in time.
 	firstLateIndex uint64
 	// leaderTime is the last reading of the leader's clock, and receivedAt the follower's clock at that entry.
@@ -124,7 +128,13 @@ func (f *cutFinder) scanLog(scanned *chain, recoveryKey *RecoveryKey, index uint
 }
 
 func (f *cutFinder) visitEntry(entry model.LogEntry, receivedAt time.Time) (isCutFound bool) {
-	clientTime, leaderTime, isFromClient := decodeTimes(entry.Proposal)
+	var batch indexcmd.Batch
+	if model.LogIndex(entry.ID.Index) <= f.clockResetIndex || codec.Unmarshal(entry.Proposal, &batch) != nil {
+		return false
+	} else if batch.Stamp != nil {
+		return f.visitStamp(entry.ID.Index, *batch.Stamp, receivedAt)
+	}
+	clientTime, leaderTime, isFromClient := readTimes(&batch)
 	if !leaderTime.IsZero() {
 		f.leaderTime, f.receivedAt = leaderTime, receivedAt
 	}
@@ -142,6 +152,19 @@ func (f *cutFinder) visitEntry(entry model.LogEntry, receivedAt time.Time) (isCu
 		f.firstLateIndex = 0
 	}
 	return false
+}
+
+func (f *cutFinder) visitStamp(index uint64, stamp indexcmd.Stamp, receivedAt time.Time) (isCutFound bool) {
+	if stamp.ResetIndex < f.clockResetIndex {
+		return false // The index ignores it too.
+	}
+	f.leaderTime, f.receivedAt = time.UnixMilli(stamp.Time), receivedAt
+	if f.until.IsZero() || !f.leaderTime.After(f.until) {
+		f.firstLateIndex = 0
+		return false
+	}
+	f.firstLateIndex = cmp.Or(f.firstLateIndex, index)
+	return true
 }
 
 // getLastIntactTime returns the last whole second at which the visited entries contain the cut, or zero.
@@ -178,13 +201,9 @@ func (f *cutFinder) addRemedy(damage error, plan replayPlan, recoveryKey *Recove
 	return fmt.Errorf("%w; no time for --until precedes the damage in %s", damage, plan.chain.directory)
 }
 
-// decodeTimes returns the zero time for each clock that the proposal lacks. isFromClient is false for the
+// readTimes returns the zero time if the batch lacks the leader's clock. isFromClient is false for the
 // commands that a leader proposes, whose clientTime is its own clock.
-func decodeTimes(proposal []byte) (clientTime, leaderTime time.Time, isFromClient bool) {
-	var batch indexcmd.Batch
-	if len(proposal) == 0 || codec.Unmarshal(proposal, &batch) != nil {
-		return clientTime, leaderTime, false
-	}
+func readTimes(batch *indexcmd.Batch) (clientTime, leaderTime time.Time, isFromClient bool) {
 	for _, command := range batch.Commands {
 		if command.Maintenance == nil && command.MapChange == nil && command.UpdateSettings == nil &&
 			command.UpdateGateways == nil && command.SetLogNodes == nil && command.UpgradeFormat == 0 {

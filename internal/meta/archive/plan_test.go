@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/base/codec"
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 )
 
@@ -51,4 +53,27 @@ func TestRefusalForDamageBesideACheckpointNamesWhatCanBeRestored(t *testing.T) {
 
 	damageFirstFrame(2)
 	f.requireRefusal("no time for --until precedes the damage", time.Time{})
+}
+
+func TestStampsSelectThePrefixAcrossAResetOfTheClock(t *testing.T) {
+	// The clock is far ahead until entry 3 resets it. Entry 4 was stamped before that, and entry 6 has no proposal.
+	stamps := []*indexcmd.Stamp{
+		{Time: 100}, {Time: 9000}, {Time: 9001}, {Time: 9002}, {Time: 200, ResetIndex: 3}, nil,
+		{Time: 201, ResetIndex: 3},
+	}
+	for _, test := range []struct{ until, resetIndex, expectedLateIndex int }{
+		{100, 0, 2}, {199, 3, 5}, {200, 3, 7}, {201, 3, 0},
+	} {
+		finder := cutFinder{until: time.UnixMilli(int64(test.until)), clockResetIndex: model.LogIndex(test.resetIndex)}
+		for position, stamp := range stamps {
+			entry := model.LogEntry{ID: model.EntryID{Index: uint64(position + 1)}}
+			if stamp != nil {
+				entry.Proposal = codec.Marshal(indexcmd.Batch{Time: 1e12, Stamp: stamp})
+			}
+			if finder.visitEntry(entry, time.Time{}) {
+				break
+			}
+		}
+		require.EqualValues(t, test.expectedLateIndex, finder.firstLateIndex, "until %d", test.until)
+	}
 }

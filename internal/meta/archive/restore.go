@@ -21,6 +21,10 @@ type Source struct {
 	Directory string
 	// Until is zero for the newest state.
 	Until time.Time
+	// ClockResetIndex is that of the model.LogPrefix of Until. No entry up to it counts as later, whatever its stamp.
+	ClockResetIndex model.LogIndex
+	// NeedsWholeLog refuses a log that has no entry after Until, in place of OnEarlyEnd.
+	NeedsWholeLog bool
 	// RecoveryKey may be nil if nothing is encrypted.
 	RecoveryKey *RecoveryKey
 	// OnProgress receives the counts of the replayed and of all log entries.
@@ -57,7 +61,10 @@ func (s Source) UseIndex(ctx context.Context, config index.Config, use func(*ind
 	} else if !s.Until.IsZero() {
 		return fmt.Errorf("--until needs a directory of `backup --follow`, and %s is none", s.Directory)
 	}
-	if plan.endsEarly {
+	if plan.endsEarly && s.NeedsWholeLog {
+		return fmt.Errorf("the archived log ends at %s, before --until %s; give an earlier time",
+			formatTime(plan.chain.UpdatedAt), formatTime(s.Until))
+	} else if plan.endsEarly {
 		s.OnEarlyEnd(plan.chain.UpdatedAt)
 	}
 	if err := os.RemoveAll(config.Directory); err != nil {
@@ -80,6 +87,12 @@ func (s Source) UseIndex(ctx context.Context, config index.Config, use func(*ind
 		if err := s.replayLog(ctx, plan, rebuilt); err != nil {
 			return err
 		}
+	}
+	// The follower's clock has selected the checkpoint, and may have been slow.
+	if reached := time.UnixMilli(rebuilt.GetClock().Time); !s.Until.IsZero() && reached.After(s.Until) &&
+		rebuilt.GetPosition().Index > s.ClockResetIndex {
+		return fmt.Errorf("the archive does not hold the state of %s; %s has that of %s",
+			formatTime(s.Until), plan.checkpoint.directory, formatTime(reached))
 	}
 	return use(rebuilt)
 }

@@ -134,10 +134,22 @@ type KeyHistory []indexquery.ListedObject
 func WalkKeys(
 	ctx context.Context, index Index, bucket model.BucketID, prefix string, visit func([]KeyHistory) error,
 ) error {
-	query := indexquery.ListObjectsQuery{
-		Range: indexquery.ListRange{Bucket: bucket, Prefix: prefix, Limit: model.MaxListCount}, AllVersions: true,
-		IncludesOrigins: true,
-	}
+	return walkKeys(ctx, index, bucket, prefix, indexquery.ListObjectsQuery{IncludesOrigins: true}, visit)
+}
+
+// WalkKeysWithDetails is WalkKeys with the Details of each version in place of its Origin.
+func WalkKeysWithDetails(
+	ctx context.Context, index Index, bucket model.BucketID, prefix string, visit func([]KeyHistory) error,
+) error {
+	return walkKeys(ctx, index, bucket, prefix, indexquery.ListObjectsQuery{IncludesDetails: true}, visit)
+}
+
+func walkKeys(
+	ctx context.Context, index Index, bucket model.BucketID, prefix string, query indexquery.ListObjectsQuery,
+	visit func([]KeyHistory) error,
+) error {
+	query.Range = indexquery.ListRange{Bucket: bucket, Prefix: prefix, Limit: model.MaxListCount}
+	query.AllVersions = true
 	var unfinished KeyHistory
 	for {
 		result, _, err := RunQuery(ctx, index, indexquery.Query{ListObjects: new(query)})
@@ -148,6 +160,9 @@ func WalkKeys(
 		for position, origin := range page.Origins {
 			page.Objects[position].Origin = origin
 			page.Objects[position].TagsReplacedAt = page.TagReplacementTimes[position]
+		}
+		for position := range page.Details {
+			page.Objects[position].Details = &page.Details[position]
 		}
 		var keys []KeyHistory
 		for _, listed := range page.Objects {

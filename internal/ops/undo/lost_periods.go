@@ -60,9 +60,9 @@ func findLostPeriodEnd(
 	return 0
 }
 
-// checkClockResets fails if the cluster time may have been ahead at targetTime, so that it dated earlier writes later.
+// CheckClockResets fails if the cluster time may have been ahead at targetTime, so that it dated earlier writes later.
 // An error that a reset has corrected counts for as long before the reset as it was large.
-func checkClockResets(clock *model.ClusterClock, targetTime int64) error {
+func CheckClockResets(clock *model.ClusterClock, targetTime int64) error {
 	for _, reset := range clock.ClockResets {
 		lead := reset.FormerTime - reset.Time
 		if !reset.IsUpgrade && reset.Time-lead <= targetTime && targetTime < reset.Time {

@@ -134,7 +134,7 @@ func (u *undoer) selectPrefix(ctx context.Context) error {
 	clock := results[1].Clock
 	u.lastVersion, u.startIndex, u.startTime = model.VersionID(results[0].LastID), state.Index, clock.Time
 	u.planner = planner{prefix: clock.SelectPrefix(u.Time.UnixMilli()), undoesOnlyDeletes: u.UndoesOnlyDeletes}
-	if err := checkClockResets(clock, u.prefix.Time); err != nil && !u.IgnoresClock {
+	if err := CheckClockResets(clock, u.prefix.Time); err != nil && !u.IgnoresClock {
 		return err
 	}
 	if u.AssumesNoLostChanges {

@@ -185,6 +185,18 @@ func (c *VersionCursor) readSummary() indexquery.ListedObject {
 	}
 }
 
+func (c *VersionCursor) readDetails() (details indexquery.VersionDetails) {
+	head := c.getHead()
+	row := head.reader.DecodeVersion(head.key, head.getValue(), rows.TableHistory)
+	if row == nil {
+		return details // The reader has the error.
+	}
+	if details.FirstVersion, details.Attributes = row.GetFirstVersion(), row.Attributes; row.History != nil {
+		details.AttributesChangedAt = row.History.ChangedAt
+	}
+	return details
+}
+
 // endSpan checks the rows that the cursor has stepped over since its last seek.
 func (c *tableCursor) endSpan() {
 	c.iterator.CheckTombstones(c.spanStart, c.spanRowCount)

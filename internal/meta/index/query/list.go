@@ -92,6 +92,9 @@ func (v *View) ListObjects(query *indexquery.ListObjectsQuery) (*indexquery.Obje
 			page.Origins = append(page.Origins, object.Origin)
 			page.TagReplacementTimes = append(page.TagReplacementTimes, object.TagsReplacedAt)
 		}
+		if query.IncludesDetails {
+			page.Details = append(page.Details, cursor.readDetails())
+		}
 		return uint64(object.Version)
 	})
 	page.CommonPrefixes, page.IsTruncated, page.NextKey = end.commonPrefixes, end.isTruncated, end.nextKey

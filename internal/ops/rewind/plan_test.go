@@ -1,0 +1,117 @@
+package rewind
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+)
+
+// parseHistory reads versions such as "7 5n=2", newest first. A number is the version's ID, and after "=" that of its
+// upload. The letters mean: marker, null version, public, tagged, other headers, and attributes changed in the run.
+func parseHistory(text string) (parsed history) {
+	for word := range strings.FieldsSeq(text) {
+		version := indexquery.ListedObject{
+			Key: "key", IsDeleteMarker: strings.Contains(word, "m"), IsNullVersion: strings.Contains(word, "n"),
+			Details: &indexquery.VersionDetails{Attributes: model.Attributes{IsPublic: strings.Contains(word, "p")}},
+		}
+		_, _ = fmt.Sscanf(strings.Trim(word, "mnpthc"), "%d", &version.Version)
+		version.Details.FirstVersion = version.Version
+		if _, upload, isCopy := strings.Cut(word, "="); isCopy {
+			_, _ = fmt.Sscanf(upload, "%d", &version.Details.FirstVersion)
+		}
+		if strings.Contains(word, "t") {
+			version.Details.Attributes.Tags = []model.Pair{{Name: "tag"}}
+		}
+		if strings.Contains(word, "h") {
+			version.Details.Attributes.Headers = []model.Pair{{Name: "content-type"}}
+		}
+		if strings.Contains(word, "c") {
+			version.Details.AttributesChangedAt = 1
+		}
+		parsed = append(parsed, version)
+	}
+	return parsed
+}
+
+func formatPlan(plan *keyPlan) string {
+	if plan == nil {
+		return ""
+	}
+	words := []string{string(plan.action)}
+	if plan.isWritten() && plan.holder != nil {
+		words = append(words, fmt.Sprint("from ", plan.holder.Version))
+	}
+	if plan.displaced != nil {
+		words = append(words, fmt.Sprint("keep ", plan.displaced.Version))
+	}
+	for _, version := range plan.removed {
+		words = append(words, fmt.Sprint("export ", version.Version))
+	}
+	for _, update := range plan.updates {
+		words = append(words, fmt.Sprint("update ", update.version))
+	}
+	if plan.isMadePrivate {
+		words = append(words, "private")
+	}
+	return strings.TrimSpace(strings.Join(words, " "))
+}
+
+func TestPlanOfAKey(t *testing.T) {
+	const off, enabled, suspended = model.VersioningOff, model.VersioningEnabled, model.VersioningSuspended
+	for _, test := range []struct {
+		versioning             model.Versioning
+		former, live, expected string
+	}{
+		{off, "1n", "1n", ""},
+		{off, "1n", "", "undelete"},
+		{off, "1n", "2n", "revert keep 2"},
+		{off, "", "2n", "delete keep 2"},
+		{off, "1n", "3n=1", ""},
+		{off, "1n", "3nh=1", "revert from 3 keep 3"},
+		{off, "1nt", "1np", "retag update 1"},
+		{off, "1nt", "3n=1", "retag update 3"},
+		{off, "1n", "1ntc", "skip"},
+		{off, "1n", "101n", "skip export 1"},
+		{off, "", "101n", "skip"},
+		{enabled, "1", "2m 1", "undelete from 1"},
+		{enabled, "1t", "2 1", "revert from 1 update 1"},
+		{enabled, "2m 1", "3 2m 1", "delete"},
+		{enabled, "2m 1", "1", "delete"},
+		{enabled, "2m 1", "", "export 1"},
+		{enabled, "3 2 1", "", "undelete export 1 export 2"},
+		{enabled, "3 2 1", "4=3", "export 1 export 2"},
+		{enabled, "3=1 2 1", "2", "revert"},
+		{enabled, "2 1", "2 1p", "update 1"},
+		{enabled, "1", "101m 1", "skip"},
+		{enabled, "", "3m 2", ""},
+		{suspended, "2 1n", "3m 2 1n", "undelete from 2 keep 1"},
+		{suspended, "2 1n", "3n 2", "revert from 2 keep 3 export 1"},
+	} {
+		p := planner{bucket: &model.Bucket{Versioning: test.versioning}, lastVersion: 100}
+		require.Equal(t, test.expected, formatPlan(p.planKey(parseHistory(test.former), parseHistory(test.live))),
+			"%+v", test)
+	}
+}
+
+func TestKeysOfBothIndexesAreVisitedOnce(t *testing.T) {
+	openReader := func(keys ...string) keyReader {
+		return func() (next history, _ error) {
+			if len(keys) > 0 {
+				next, keys = history{{Key: keys[0]}}, keys[1:]
+			}
+			return next, nil
+		}
+	}
+	var visited []string
+	require.NoError(t,
+		mergeHistories(openReader("a", "b", "e"), openReader("b", "c", "f"), func(former, live history) error {
+			visited = append(visited, fmt.Sprint(getKey(former, live), len(former), len(live)))
+			return nil
+		}))
+	require.Equal(t, []string{"a1 0", "b1 1", "c0 1", "e1 0", "f0 1"}, visited)
+}

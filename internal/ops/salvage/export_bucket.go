@@ -1,0 +1,18 @@
+package salvage
+
+import (
+	"context"
+
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+)
+
+// FormatExportBucketName returns the name of the bucket that keeps what a recovery does not make current in bucket.
+func FormatExportBucketName(bucket string) string {
+	return formatBucketName(objectBucketPrefix, bucket)
+}
+
+// EnsureExportBucket returns that bucket, which it creates if there is none. It refuses one that a client has created.
+func EnsureExportBucket(ctx context.Context, client *metaclient.Client, bucket string) (*model.Bucket, error) {
+	return newBucketCache(client).ensureOwnBucket(ctx, buildSalvageBucket(FormatExportBucketName(bucket)))
+}
