@@ -17,6 +17,8 @@ These are single requests to SeaweedFS 4.18, MinIO and Garage, without the mirro
 | DELETE `a/` | Deletes `a`, although GET `a/` gives 404 | Kept apart | Kept apart |
 | `a__XLDIR__` | Kept | Is `a/` | Kept |
 | PUT `p/q` while `p` exists | `p` is listed as `p/`. Minutes after the delete of `p/q`, `p` was gone | Both are kept, and `p/q` is not listed | Kept |
+| PutObjectAcl of `a/b` | Without versioning, replaces the object `b` by `a/b` | Correct | Refused |
+| PUT `../a` | With versioning, creates a bucket | Refused | Kept |
 | GET of the key `/` | | | Lists the bucket |
 
 ## Options
@@ -36,15 +38,20 @@ reads it, and lists it under the plain name. Case, Unicode, percent signs, lengt
 A store that fails a probe gets no key of that form, so the keys that it does get stay distinct without any lock. The listing of each key
 catches what no probe can guess, such as a reserved ordinary word.
 
+The real stores showed two mistakes in this design. The probe for `../a` left the bucket, so a probe now has a directory for each `..`. And a
+harmless-looking 500 for PutObjectAcl was SeaweedFS looking for the object in the bucket's root, where it overwrites one of the same name. Every
+comparison of a private object had sent that request. Each kind of request that changes an object in place therefore has a probe of its own.
+
 A store that fails the nesting probes still gets the first of `p` and `p/q`. Refusing every key with a slash would have made SeaweedFS useless.
 
 ## Result and cost
 
-40 such keys were written, overwritten and deleted in four rounds at each store, with and without versioning. In every round, each key had an
-exact copy or counted as failed, and no other key's object had changed. SeaweedFS kept up to three test objects that it cannot delete, whose
+40 such keys were written, overwritten and deleted in four rounds at each store, and also with versioning at MinIO and SeaweedFS. In every round, each key had an
+exact copy or counted as failed, and no other key's object had changed. SeaweedFS kept up to two test objects that it cannot delete, whose
 keys end in `/`, `/.` or `/..`.
 
-A new object at a foreign store takes four requests instead of one. A photostore needs none of this.
+A new object at a foreign store takes four requests instead of one. A photostore needs none of this. The first copy of 2,000 objects of
+2 KB to MinIO took 2.5 to 3.0 s of the mirror's CPU time instead of 0.8 to 0.9 s, and 4.1 to 4.6 s of MinIO's instead of 2.0 to 2.6 s, in three alternating runs.
 
 A store that ignores case gets no key with a capital, even without a collision. Two keys that only a reserved ordinary word confuses could still
 collide if both are created at the same moment. None of the three stores has such a pair.

@@ -44,9 +44,6 @@ func TestMirrorToMinIO(t *testing.T) {
 }
 
 func TestMirrorToSeaweedFS(t *testing.T) {
-	if _, err := exec.LookPath("weed"); err != nil {
-		t.Skip("the test needs SeaweedFS:", err)
-	}
 	s := startForeignStore(t, func(port int, keyID, secret string) *exec.Cmd {
 		directory := t.TempDir()
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "s3.json"), fmt.Appendf(nil,
@@ -67,6 +64,25 @@ func TestMirrorToSeaweedFS(t *testing.T) {
 	bucket := s.source.CreateBucket("photos")
 	s.startMirror("photos")
 	requireKeysStayDistinct(t, s, bucket, "a/b/", `a\b`, "a/b/thumbnail")
+
+	// SeaweedFS would answer PutObjectAcl for album/large by replacing the object large.
+	for _, key := range []string{"large", "album/large"} {
+		bucket.PutRandomObject(key, 1<<20)
+	}
+	s.requireConvergence("photos")
+	_, err := bucket.Client.PutObjectAcl(t.Context(),
+		&s3.PutObjectAclInput{Bucket: &bucket.Name, Key: new("album/large"), ACL: "private"})
+	require.NoError(t, err)
+	s.requireConvergence("photos")
+
+	expected := s.describeBucket(s.destination, "photos")
+	s.killMirror()
+	s.startMirror("photos", "--delete-delay", "24h")
+	require.NoError(t, bucket.DeleteObject(t.Context(), "album/large"))
+	s.source.WaitForMirror(func(mirror statusapi.MirrorStatus) bool {
+		return mirror.DelayedCount == 1 && mirror.FailedCount == 0
+	})
+	require.Equal(t, expected, s.describeBucket(s.destination, "photos"))
 }
 
 // requireInnerWhitespaceIsCopied uploads a header whose whitespace MinIO reduces before it verifies a signature.

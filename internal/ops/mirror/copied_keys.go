@@ -26,9 +26,8 @@ func (s *state) scanForCopiedKeys(u *update) {
 		return
 	}
 	s.HasCopiedKeys = true
-	for name, previous := range s.Buckets {
+	for name := range s.Buckets {
 		s.restartScan(u, name, s.FollowedAt)
-		s.editBucket(name, func(bucket *bucketState) { bucket.Scan.OnlyRecordsKeys = previous.Scan.Phase == phaseDone })
 	}
 }
 

@@ -211,34 +211,31 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, getRequestT
 	changedKeys := changelog.ListChangedKeys(page.Entries)
 	return m.queue.updateState(func(s *state, u *update) {
 		m.recordBuckets(s, u, sources)
-		namesByID, isAdded := map[model.BucketID]string{}, map[objectName]bool{}
+		namesByID := map[model.BucketID]string{}
 		for name, bucket := range s.Buckets {
 			for _, id := range bucket.IDs {
 				namesByID[id] = name
 			}
 		}
-		earliestTimes, changesACL := map[objectName]int64{}, map[objectName]bool{}
+		var tasks []*task
+		tasksByName, mayHaveReturned := map[objectName]*task{}, map[objectName]bool{}
 		for _, changed := range changedKeys {
 			name := objectName{Bucket: namesByID[changed.Bucket], Key: changed.Key}
-			changesACL[name] = changesACL[name] || changed.ChangesACL
-			if earliest, isKnown := earliestTimes[name]; !isKnown || changed.BatchTime < earliest {
-				earliestTimes[name] = changed.BatchTime
+			if name.Bucket == "" {
+				continue
 			}
-		}
-		mayHaveReturned := map[objectName]bool{}
-		for _, changed := range changedKeys {
-			name := objectName{Bucket: namesByID[changed.Bucket], Key: changed.Key}
-			if name.Bucket != "" && !isAdded[name] {
-				isAdded[name] = true
-				u.addTask(laneChanges, 0, task{
-					Name: name, ChangedAfter: s.FollowedAt, OverwrittenAfter: earliestTimes[name],
-					ChangesACL: changesACL[name],
-				})
+			added := tasksByName[name]
+			if added == nil {
+				added = &task{Name: name, ChangedAfter: s.FollowedAt, OverwrittenAfter: changed.BatchTime}
+				tasks, tasksByName[name] = append(tasks, added), added
 			}
+			added.OverwrittenAfter = min(added.OverwrittenAfter, changed.BatchTime)
+			added.ChangesACL = added.ChangesACL || changed.ChangesACL
 			mayHaveReturned[name] = mayHaveReturned[name] || !changed.IsPlainDelete
 		}
-		for name := range isAdded {
-			u.restartDeletionDelay(name, mayHaveReturned[name])
+		for _, added := range tasks {
+			u.addTask(laneChanges, 0, *added)
+			u.restartDeletionDelay(added.Name, mayHaveReturned[added.Name])
 		}
 		if s.Position.Index < s.LostIndex {
 			s.LostSequence = u.counters.LastSequence

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,12 +19,14 @@ import (
 //   - It sends no write for a key unless the store has passed the key's probes.
 //   - It changes an existing object only if the store lists it under exactly that key.
 //   - It creates no object above or below another one in the path, unless the store has passed nestingProbes.
+//   - It changes an object in place only with a request that has passed its buildUpdateProbe.
 //   - An upload is done only when the store returns the object and lists it under exactly that key.
 
 var (
-	errKeyNotStorable = errors.New("the destination refuses such a key, or does not keep it apart from others")
-	errUnlistedObject = fmt.Errorf("%w: it returns an object that it does not list under this key", errKeyNotStorable)
-	errNestedKey      = fmt.Errorf("%w: it cannot keep both photo and photo/thumbnail", errKeyNotStorable)
+	errKeyNotStorable  = errors.New("the destination refuses such a key, or does not keep it apart from others")
+	errUnlistedObject  = fmt.Errorf("%w: it returns an object that it does not list under this key", errKeyNotStorable)
+	errProbeIncomplete = errors.New("a test of the destination could not finish")
+	errNestedKey       = fmt.Errorf("%w: it cannot keep both photo and photo/thumbnail", errKeyNotStorable)
 )
 
 // isInvalidKey reports whether the store can have no object with the key of a request. Other errors prove nothing.
@@ -166,27 +169,32 @@ func (s *keySync) isForeign() bool {
 // findDeletedCopy reports whether the destination has a copy of the key, which the source lacks.
 func (s *keySync) findDeletedCopy(ctx context.Context) (exists bool, err error) {
 	target := s.getTarget()
-	if !s.isForeign() {
-		isAbsent, err := s.destination.checkAbsence(ctx, target)
-		return !isAbsent, err
+	if s.isForeign() {
+		exists, err = s.destination.findCopy(ctx, target)
+	} else {
+		isAbsent, readErr := s.destination.checkAbsence(ctx, target)
+		exists, err = !isAbsent, readErr
 	}
-	switch exists, err = s.destination.findCopy(ctx, target); {
+	switch {
 	case errors.Is(err, errUnlistedObject):
 		// Only the operator can tell whose bytes they are. A directory has none.
 		if header, readErr := s.destination.headObject(ctx, target); header.Get("Content-Length") == "0" {
 			return false, readErr
 		}
-	case errors.Is(err, errKeyNotStorable):
+	case errors.Is(err, errKeyNotStorable), s.isRefusedAndUnlisted(ctx, err):
 		return false, nil
-	case isOverload(err):
+	case isOverload(err) && errors.Is(err, errProbeIncomplete):
 		// A probe needs space, so this key must leave its worker to the deletes that free some.
 		return false, errors.New(err.Error())
 	}
 	return exists, err
 }
 
-// isCopyAbsent serves a key that the destination or its proxy refuses in a path. It is false after any error.
-func (s *keySync) isCopyAbsent(ctx context.Context) bool {
+// isRefusedAndUnlisted reports whether the destination or its proxy refuses the key in a path, and has no copy.
+func (s *keySync) isRefusedAndUnlisted(ctx context.Context, requestErr error) bool {
+	if getStatus(requestErr) != http.StatusBadRequest {
+		return false
+	}
 	var isCopied bool // The listing of MinIO may omit such a key.
 	if err := s.queue.readRow(s.name.encodeRowKey(rowCopied), &isCopied); err != nil || isCopied {
 		return false

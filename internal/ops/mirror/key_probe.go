@@ -32,19 +32,29 @@ var (
 	plainRun      = regexp.MustCompile(plainRunPattern)
 	leadingRun    = regexp.MustCompile(`((?:^|[/\\])[^\pL\pM\pN/\\]*)` + plainRunPattern)
 	reservedWord  = regexp.MustCompile(`^[A-Z]{1,8}$`)
-	nestingProbes = []keyProbe{{probeName, probeName + "/x"}, {probeName + "/x", probeName}}
+	nestingProbes = []keyProbe{
+		{key: probeName, otherKey: probeName + "/x"}, {key: probeName + "/x", otherKey: probeName},
+	}
 )
 
 // keyProbe is an experiment on a foreign store: it must keep an object under exactly key, also while one under
-// otherKey is written and deleted. otherKey may be empty.
-type keyProbe struct{ key, otherKey string }
+// otherKey is written, updated and deleted. otherKey may be empty.
+type keyProbe struct {
+	key, otherKey string
+	update        updateKind
+}
+
+// buildUpdateProbe has two keys with the same last element. SeaweedFS answers PutObjectAcl for a/b by replacing b.
+func buildUpdateProbe(update updateKind) keyProbe {
+	return keyProbe{probeName, probeName + "-x/" + probeName, update}
+}
 
 // listKeyProbes returns a probe for each way in which key departs from short, lowercase ASCII words with single
 // separators. The probes come from the key, and not from a list of what some store is known to change.
 func listKeyProbes(key string) (probes []keyProbe) {
 	addProbe := func(isNeeded bool, suffix, otherSuffix string) {
 		if isNeeded {
-			probes = append(probes, keyProbe{probeName + suffix, probeName + otherSuffix})
+			probes = append(probes, keyProbe{key: probeName + suffix, otherKey: probeName + otherSuffix})
 		}
 	}
 	// Each path element gets the random name, so that no normalization turns the probe into another key.
@@ -127,7 +137,7 @@ func (d *destination) requireProbes(ctx context.Context, bucket string, probes [
 			return err == nil, nil
 		})
 		if err != nil {
-			return fmt.Errorf("test whether the destination keeps such a key: %w", err)
+			return fmt.Errorf("%w: %w", errProbeIncomplete, err)
 		} else if !hasPassed.(bool) {
 			return errKeyNotStorable
 		}
@@ -169,7 +179,13 @@ func (d *destination) runProbe(ctx context.Context, bucket string, probe keyProb
 	// A store may refuse the other object with any status but that of an overload.
 	other := location{bucket, strings.ReplaceAll(probe.otherKey, probeName, name)}
 	deleteOther, err := d.putProbeObject(ctx, other, "x")
-	if err == nil || !isOverload(err) && getStatus(err) != 0 {
+	if probe.update != noUpdate && err == nil {
+		err = d.updateObject(ctx, other, &model.Object{}, probe.update)
+		if isRefusal(err) && !isOverload(err) {
+			err = errKeyNotStorable // The request stays untested.
+		}
+	}
+	if err == nil || probe.update == noUpdate && !isOverload(err) && getStatus(err) != 0 {
 		err = d.confirmCopy(ctx, target, int64(len(name)))
 	}
 	if deleteOther(); err != nil {

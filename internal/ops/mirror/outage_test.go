@@ -262,9 +262,12 @@ func (s *mockSites) startMirror(t *testing.T, directory string, deleteDelay time
 		s.configureMirror(m)
 	}
 	if s.normalizeKey == nil {
+		updateProbes := []keyProbe{
+			buildUpdateProbe(updateACL), buildUpdateProbe(updateTags), buildUpdateProbe(updateBySelfCopy),
+		}
 		m.destination.probeCache.results = map[bucketProbe]bool{}
 		for _, bucket := range m.Buckets {
-			for _, probe := range append(listKeyProbes("X"), nestingProbes...) {
+			for _, probe := range slices.Concat(listKeyProbes("X"), nestingProbes, updateProbes) {
 				m.destination.probeCache.results[bucketProbe{bucket, probe}] = true
 			}
 		}

@@ -39,8 +39,8 @@ func TestMaintenancePageIsNoSuccess(t *testing.T) {
 				"list": listErr, "find": findErr, "upload": uploadErr, "empty upload": emptyErr,
 				"multipart": d.putMultipartObject(ctx, target, sourceContent{object: object}),
 				"delete":    d.deleteObject(ctx, target),
-				"ACL":       d.updateObject(ctx, target, object, difference{inACL: true}),
-				"tags":      d.updateObject(ctx, target, object, difference{inTags: true}),
+				"ACL":       d.updateObject(ctx, target, object, updateACL),
+				"tags":      d.updateObject(ctx, target, object, updateTags),
 			} {
 				assert.ErrorIs(t, err, errUnconfirmedResponse, "%s, body %q, ETag %q", operation, body, etag)
 				assert.False(t, isRefusal(err), operation)

@@ -56,9 +56,6 @@ func (m *mirror) listScanPage(ctx context.Context, name string, cursor scanCurso
 	if cursor.Phase == phaseCopiedKeys {
 		return m.queue.listCopiedKeys(name, cursor.After)
 	}
-	if stored, _ := m.queue.getState(); cursor.OnlyRecordsKeys && stored.Buckets[name].TargetLineage != "" {
-		return keyPage{}, nil // recordCopy would write no row.
-	}
 	if cursor.Phase == phaseSource {
 		return m.listSourceKeys(ctx, name, cursor.After)
 	}
@@ -96,7 +93,7 @@ func (m *mirror) scanPage(name string, cursor scanCursor, page keyPage) error {
 	}
 	switch {
 	case page.nextKey != "":
-	case cursor.Phase == phaseSource && !cursor.IsFirstCopy && !cursor.OnlyRecordsKeys:
+	case cursor.Phase == phaseSource && !cursor.IsFirstCopy:
 		next.Phase = phaseDestination
 	case cursor.Phase == phaseDestination:
 		next.Phase = phaseCopiedKeys
@@ -110,7 +107,7 @@ func (m *mirror) scanPage(name string, cursor scanCursor, page keyPage) error {
 		for _, key := range page.keys {
 			u.addTask(laneScan, 0, task{
 				Name: objectName{Bucket: name, Key: key}, IsFirstCopy: cursor.IsFirstCopy,
-				IfAbsent:         cursor.Phase != phaseSource || cursor.OnlyRecordsKeys,
+				IfAbsent:         cursor.Phase != phaseSource,
 				OverwrittenAfter: s.ScanOverwrittenAfter,
 			})
 		}

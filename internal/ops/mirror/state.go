@@ -79,8 +79,6 @@ type scanCursor struct {
 	Number int `cbor:"4,keyasint,omitempty"`
 	// IsFirstCopy means that the destination bucket was empty when the scan began.
 	IsFirstCopy bool `cbor:"5,keyasint,omitempty"`
-	// OnlyRecordsKeys means that the scan compares nothing, and only updates the rows of kind rowCopied.
-	OnlyRecordsKeys bool `cbor:"6,keyasint,omitempty"`
 	// HasToken means that After is a continuation token of the destination. Release 0.4.0 stores a key.
 	HasToken bool `cbor:"620,keyasint,omitempty"`
 }

@@ -321,11 +321,7 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 			return outcomeDeletionDelayed, s.restrictDelayedCopy(ctx)
 		}
 	}
-	result, err := s.syncDeletion(ctx, isHolding)
-	if getStatus(err) == http.StatusBadRequest && s.isCopyAbsent(ctx) {
-		return outcomeEqual, nil
-	}
-	return result, err
+	return s.syncDeletion(ctx, isHolding)
 }
 
 func (s *keySync) getTarget() location { return location{s.Buckets[s.name.Bucket], s.name.Key} }
@@ -388,8 +384,7 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, stored *
 	case found == difference{} && isOverwritten && copied.hasExpiry && copied.precedesObject(object):
 		// The bodies are equal, so even during a hold the upload only postpones the expiry.
 	case found == difference{} && object.Attributes.IsPublic && s.mustSupersedeWrite(isHolding): // Or resetACL has.
-		err := s.destination.updateObject(ctx, s.getTarget(), object, difference{inACL: true})
-		return outcomeEqual, s.recordWrite(err)
+		return outcomeEqual, s.updateCopy(ctx, object, updateACL)
 	case found == difference{}:
 		return outcomeEqual, nil
 	case found.isMissing && stored.precedesTargetRestore(object):
@@ -397,11 +392,13 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, stored *
 	case isHolding && !found.isMissing:
 		return s.holdChange("replace")
 	case !found.isMissing && !found.inContent:
-		return outcomeEqual, s.recordWrite(s.destination.updateObject(ctx, s.getTarget(), object, found))
+		if err := s.updateAttributes(ctx, object, found); !errors.Is(err, errKeyNotStorable) {
+			return outcomeEqual, err
+		}
 	}
 	s.hasUploadedDuringHold = isHolding
 	upload := func() error {
-		if err := s.recordWrite(s.destination.putObject(ctx, s.getTarget(), content)); err != nil || !isForeign {
+		if err := s.putObject(ctx, content); err != nil || !isForeign {
 			return err
 		}
 		return s.destination.confirmCopy(ctx, s.getTarget(), object.Size)
@@ -410,28 +407,6 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, stored *
 		return outcomeEqual, s.destination.createObject(ctx, s.getTarget(), upload)
 	}
 	return outcomeEqual, upload()
-}
-
-// resetACL removes a hidden grant from the copy of a private object. If the destination refuses that, as a bucket
-// with ACLs disabled does, a change of the ACL needs an upload.
-func (s *keySync) resetACL(ctx context.Context, object *model.Object, copied copyState) (needsUpload bool, err error) {
-	err = s.recordWrite(s.destination.updateObject(ctx, s.getTarget(), object, difference{inACL: true}))
-	if !isRefusal(err) || isOverload(err) {
-		return false, err
-	}
-	// In a gap of the log, only the history shows a change. It does not tell the ACL from the tags.
-	stored, _ := s.queue.getState()
-	changedAfter := min(s.overwrittenAfter, stored.ScanACLChangedAfter)
-	// An object without one can have changed before model.Format4, unless its copy is from a later time.
-	changedAt := s.historyStart
-	if object.History != nil {
-		changedAt = object.History.ChangedAt
-	} else if copied.modifiedAt.UnixMilli() > changedAt+maxClockSkew.Milliseconds() {
-		changedAt = 0
-	}
-	s.changesACL = s.changesACL || s.mayContinueScan && changedAt != 0 && changedAt >= changedAfter
-	s.mayKeepHiddenACL = !s.changesACL
-	return s.changesACL, nil
 }
 
 func (s *keySync) syncDeletion(ctx context.Context, isHolding bool) (outcome, error) {
@@ -445,7 +420,7 @@ func (s *keySync) syncDeletion(ctx context.Context, isHolding bool) (outcome, er
 		return s.holdChange("delete")
 	}
 	err := s.recordWrite(s.destination.deleteObject(ctx, s.getTarget()))
-	if getErrorCode(err) == string(model.CodeNoSuchBucket) {
+	if getErrorCode(err) == string(model.CodeNoSuchBucket) || s.isRefusedAndUnlisted(ctx, err) {
 		return outcomeEqual, nil
 	}
 	return outcomeEqual, err

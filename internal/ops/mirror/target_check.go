@@ -9,9 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"photostore/internal/base/codec"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -170,21 +167,11 @@ func isExpiryDue(source *model.Bucket, object *model.Object) bool {
 func (q *queue) removeFailedObjects(
 	bucket string, objects []indexquery.ListedObject,
 ) ([]indexquery.ListedObject, error) {
-	rows, err := q.database.NewIter(
-		&pebble.IterOptions{LowerBound: []byte{byte(laneRetries)}, UpperBound: []byte{byte(laneRetries + 1)}})
-	if err != nil {
-		return nil, err
-	}
-	remaining := map[objectName]bool{}
-	for _, object := range objects {
-		remaining[objectName{Bucket: bucket, Key: object.Key}] = true
-	}
-	for hasRow := rows.First(); hasRow && err == nil; hasRow = rows.Next() {
-		var failed task
-		err = codec.Unmarshal(rows.Value(), &failed)
-		delete(remaining, failed.Name)
-	}
-	return slices.DeleteFunc(objects, func(object indexquery.ListedObject) bool {
-		return !remaining[objectName{Bucket: bucket, Key: object.Key}]
-	}), errors.Join(err, rows.Close())
+	var err error
+	objects = slices.DeleteFunc(objects, func(object indexquery.ListedObject) bool {
+		var row failedKey
+		err = cmp.Or(err, q.readRow(objectName{Bucket: bucket, Key: object.Key}.encodeFailedRowKey(), &row))
+		return row.TaskCount > 0
+	})
+	return objects, err
 }

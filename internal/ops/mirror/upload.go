@@ -121,18 +121,18 @@ func withAttributes(object *model.Object) func(*s3.Options) {
 	}
 }
 
-func (d *destination) putObject(ctx context.Context, target location, content sourceContent) error {
+func (s *keySync) putObject(ctx context.Context, content sourceContent) error {
 	// An access key may have the right to upload with tags, but not to change them, so the header comes first.
-	err := d.uploadWithSignatureFallback(ctx, target, content)
+	err := s.recordWrite(s.destination.uploadWithSignatureFallback(ctx, s.getTarget(), content))
 	if !isRefusal(err) || isOverload(err) || !hasOversizedTags(content.object) {
 		return err
 	}
 	object, untagged := content.object, *content.object
 	untagged.Attributes.Tags, content.object = nil, &untagged
-	if err := d.uploadWithSignatureFallback(ctx, target, content); err != nil {
+	if err := s.recordWrite(s.destination.uploadWithSignatureFallback(ctx, s.getTarget(), content)); err != nil {
 		return err
 	}
-	return d.updateObject(ctx, target, object, difference{inTags: true})
+	return s.updateCopy(ctx, object, updateTags)
 }
 
 // uploadWithSignatureFallback repeats an upload that got 403 if its headers have a second canonical form.
@@ -262,37 +262,4 @@ func (d *destination) uploadPart(
 		return err
 	})
 	return etag, err
-}
-
-// updateObject sets the tags and the ACL in which the destination differs, and reads them back.
-func (d *destination) updateObject(ctx context.Context, target location, object *model.Object, found difference) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	if isPublic := object.Attributes.IsPublic; found.inACL {
-		acl := types.ObjectCannedACLPrivate
-		if isPublic {
-			acl = types.ObjectCannedACLPublicRead
-		}
-		_, err := d.client.PutObjectAcl(ctx, &s3.PutObjectAclInput{Bucket: &target.bucket, Key: &target.key, ACL: acl})
-		if err == nil {
-			// The destination's settings may hide a public ACL.
-			if isCopyPublic, _, err := d.readACL(ctx, target); err != nil || isCopyPublic && !isPublic {
-				return newUnconfirmedError("PutObjectAcl", err)
-			}
-		} else if !isPublic || getStatus(err) != http.StatusNotImplemented { // MinIO has only the private ACL.
-			return err
-		}
-	}
-	if !found.inTags {
-		return nil
-	}
-	if _, err := d.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{
-		Bucket: &target.bucket, Key: &target.key, Tagging: &types.Tagging{TagSet: convertTags(object)},
-	}); err != nil {
-		return err
-	}
-	if isDifferent, err := d.compareTags(ctx, target, object); isDifferent || err != nil {
-		return newUnconfirmedError("PutObjectTagging", err)
-	}
-	return nil
 }

@@ -31,10 +31,10 @@ func testDelayedCopyACL(t *testing.T, refusalCode string, expectedFailedCount in
 	s.runLocked(func() {
 		s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
 			switch {
-			case request.Header.Get("X-Amz-Copy-Source") == "photos/photo":
+			case request.Header.Get("X-Amz-Copy-Source") == "photos/photo" && refusalCode != "AccessDenied":
 				isPublic = false
 				fmt.Fprint(writer, "<CopyObjectResult/>")
-			case !request.URL.Query().Has("acl"):
+			case !request.URL.Query().Has("acl") && request.Header.Get("X-Amz-Copy-Source") == "":
 				return false
 			case request.Method == http.MethodPut && refusalCode != "":
 				writer.WriteHeader(http.StatusBadRequest)
