@@ -75,9 +75,12 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 
 	gate, client := s.readGate, metaclient.NoRequester
+	var write proxy.Write
 	if !isRead {
 		socket.requester = s.newRequester(socket, startedAt)
 		gate, client = s.writeGate, socket.requester
+		write = proxy.Write{Writer: writer, Request: request, Socket: socket, Client: socket.requester}
+		s.confirmations.PrepareRefusal(write)
 		if request.TLS != nil && (request.ContentLength < 0 || request.ContentLength > maxSmallUploadSize) {
 			s.sockets.chargeRecordBuffer(socket)
 		}
@@ -88,7 +91,6 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	if !isRead {
-		write := proxy.Write{Writer: writer, Request: request, Socket: socket, Client: socket.requester}
 		if err := proxy.GuardWrite(write, &s.confirmations); err != nil {
 			s3.WriteRefusal(writer, err)
 			return

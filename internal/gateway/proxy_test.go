@@ -285,3 +285,18 @@ func TestWriteOfAPausedProxyWaitsForALateClose(t *testing.T) {
 		require.GreaterOrEqual(t, (<-bodyEndTimes).Sub(sentAt), proxy.CloseWaitTime)
 	}
 }
+
+func TestOverloadedGatewayRedirectsItsRefusalOfAStreamedUpload(t *testing.T) {
+	entered, release := make(chan struct{}), make(chan struct{})
+	gateway := startServer(t, Config{MaxRequests: 1}, func(http.ResponseWriter, *http.Request) {
+		close(entered)
+		<-release
+	})
+	defer close(release)
+	gateway.sendText(t, formatRequest("DELETE", "/", 0))
+	<-entered
+	upload := gateway.sendText(t, strings.Replace(keptUploadHeader, ": 1\r", ": "+proxy.StreamedBody+"\r", 1))
+	status, body := readResponse(t, gateway.sendText(t, readConfirmation(t, upload)))
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	require.Contains(t, body, "SlowDown")
+}

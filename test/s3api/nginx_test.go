@@ -104,15 +104,19 @@ func TestNginxAcceptsASmallUploadInChunksOfOneByte(t *testing.T) {
 	require.Equal(t, fmt.Sprint(6*99_999), response.body)
 }
 
-func TestNginxAnnouncesTheCloseAfterAnEarlyRefusal(t *testing.T) {
-	refuseUpload := func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Connection", "close")
-		writer.WriteHeader(http.StatusNotFound)
-	}
-	setup := startProxyForHandlers(t, "nginx", proxySetup.configureNginx, refuseUpload, refuseUpload)
-	for _, framing := range []string{"Content-Length: 100000", "Transfer-Encoding: chunked"} {
-		response := setup.sendInOneWrite("PUT /missing/key HTTP/1.1\r\nHost: proxy\r\n" + framing + "\r\n\r\n1\r\na")
-		require.Equal(t, http.StatusNotFound, response.status)
+func TestNginxClosesItsClientOnlyAfterAnEarlyRefusal(t *testing.T) {
+	setup, _, c := startNginxWithFaultyLink(t)
+	for framing, body := range map[string]string{
+		"Content-Length: 100000": strings.Repeat("a", 100_000), "Transfer-Encoding: chunked": "1\r\na\r\n0\r\n\r\n",
+	} {
+		header := c.formatRequestHeader("PUT", framing)
+		response := setup.sendInOneWrite(header + body)
+		require.Equal(t, http.StatusOK, response.status)
+		require.False(t, response.isClosing, framing)
+
+		response = setup.sendInOneWrite(strings.Replace(header, "/key", "/other", 1) + body[:4])
+		require.Equal(t, http.StatusForbidden, response.status)
+		require.Contains(t, response.body, "SignatureDoesNotMatch")
 		require.True(t, response.isClosing, framing)
 	}
 }

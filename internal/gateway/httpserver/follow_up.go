@@ -8,13 +8,20 @@ import (
 	"time"
 )
 
-// The functions of this file let a handler whose request body has ended give its response to a later request.
+// The functions of this file let a handler give its response to a later request.
 // They take the writers that a Server has passed to its handler, before the response has begun.
 
 var errFollowUpHasBody = errors.New("the follow-up request has a body")
 
-// ReadFollowUp sends text as the response to the connection's latest request, and returns the next one, which then
-// gets the handler's response. Its header must fit the read buffer. After an error, SendFinalBytes must follow.
+// CallBeforeEarlyResponse calls prepare if the response is about to be sent before the end of the request's body.
+// That may be after the handler has returned.
+func CallBeforeEarlyResponse(writer http.ResponseWriter, prepare func()) {
+	writer.(*response).prepareEarlyResponse = prepare
+}
+
+// ReadFollowUp sends text as the response to the connection's latest request, whose body has ended. It returns the
+// next request, which then gets the handler's response, and whose header must fit the read buffer. After an error,
+// SendFinalBytes must follow.
 func ReadFollowUp(writer http.ResponseWriter, text string, deadline time.Time) (*http.Request, error) {
 	r := writer.(*response)
 	c := r.connection

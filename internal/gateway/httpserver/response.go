@@ -41,6 +41,8 @@ type exchangeState struct {
 	output *buffer.Buffer
 	// declaredSize is the Content-Length, or negative.
 	declaredSize, writtenSize int64
+	// prepareEarlyResponse is nil unless CallBeforeEarlyResponse has set it.
+	prepareEarlyResponse func()
 	// pending is the start of a body of unknown length.
 	pending                            []byte
 	isHeaderSent, isChunked, isClosing bool
@@ -199,6 +201,9 @@ func (r *response) finish() bool {
 
 // sendBody sends data, after the header if that has not been sent.
 func (r *response) sendBody(data []byte) {
+	if r.prepareEarlyResponse != nil && !r.isHeaderSent && r.body.getUnreadSize() != 0 {
+		r.prepareEarlyResponse()
+	}
 	copiedSize := len(data)
 	if copiedSize > maxBufferedSize {
 		copiedSize = 0

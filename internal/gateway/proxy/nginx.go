@@ -29,12 +29,16 @@ const (
 	ConfirmUploadHeader = "X-Photostore-Confirm-Upload"
 	TokenHeader         = "X-Photostore-Upload-Token" //nolint:gosec // This is a header's name.
 	ConfirmationPath    = "/-/confirm"
+	// StreamedBody is the value of ConfirmUploadHeader if nginx has not read the whole body yet.
+	StreamedBody = "streamed"
 	// SelectionHeader accompanies the health check with which nginx selects the gateway of one write.
 	SelectionHeader = "X-Photostore-Select-Gateway"
 	// ConfirmationTimeout is also how long an abandoned upload keeps its memory.
 	ConfirmationTimeout = 10 * time.Second
 
 	confirmationsPerReusedConnection = 2
+	confirmationLocation             = "@confirm_upload"
+	closingLocation                  = "@close_client"
 )
 
 var (
@@ -55,62 +59,88 @@ type Confirmations struct {
 
 type pendingWrite struct {
 	writer http.ResponseWriter
-	// wasRedirected means that another connection has got a confirmation, and has asked for the next.
-	wasRedirected atomic.Bool
+	// isNextFinal means that one more confirmation suffices, even on a reused connection.
+	isNextFinal atomic.Bool
 	// confirmed receives that connection once writer uses it.
 	confirmed chan Socket
 }
 
 // formatRedirect has status 503 in case the peer is not nginx.
-func formatRedirect(token string, isClosing bool) string {
+func formatRedirect(location, token string, isClosing bool) string {
 	var connectionField string
 	if isClosing {
 		connectionField = "Connection: close\r\n"
 	}
-	return "HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\nX-Accel-Redirect: @confirm_upload\r\n" +
+	return "HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\nX-Accel-Redirect: " + location + "\r\n" +
 		connectionField + TokenHeader + ": " + token + "\r\n\r\n"
 }
 
 func (c *Confirmations) awaitConfirmation(write Write) error {
-	// nginx reads no redirect from a connection that it has closed.
-	if write.Socket.CheckConnected() != nil {
-		c.CountDropped()
-		return errUnconfirmed
-	}
-	watched := write.Socket
-	write.Client.BeginProxyWait()
-	defer func() { write.Client.EndProxyWait(watched) }()
-
-	token, pending := rand.Text(), &pendingWrite{writer: write.Writer, confirmed: make(chan Socket, 1)}
-	c.pendingWrites.Store(token, pending)
-	deadline := time.Now().Add(c.Timeout)
-	isConfirmed := false
-	if write.Request.Close {
-		httpserver.SendFinalBytes(write.Writer, formatRedirect(token, true))
-	} else {
-		isConfirmed = confirmOnSameConnection(write.Writer, token, deadline)
-	}
-	if !isConfirmed {
-		select {
-		case watched = <-pending.confirmed:
-			return nil
-		case <-write.Request.Context().Done():
-		case <-time.After(time.Until(deadline)):
+	isConfirmed := c.redirectResponse(write, false, func(token string, deadline time.Time) bool {
+		if !write.Request.Close {
+			return confirmOnSameConnection(write.Writer, token, deadline)
 		}
-	}
-	if !c.pendingWrites.CompareAndDelete(token, pending) {
-		watched = <-pending.confirmed
-		httpserver.SendFinalBytes(write.Writer, "") // No further request may use the diverted output.
-	} else if !isConfirmed {
+		httpserver.SendFinalBytes(write.Writer, formatRedirect(confirmationLocation, token, true))
+		return false
+	})
+	if !isConfirmed {
 		c.CountDropped()
 		return errUnconfirmed
 	}
 	return nil
 }
 
+// PrepareRefusal precedes the admission of write. nginx closes its client's connection if a response precedes
+// the end of a streamed body, but announces that only in closingLocation. So such a response takes that way.
+func (c *Confirmations) PrepareRefusal(write Write) {
+	if write.Request.Header.Get(ConfirmUploadHeader) != StreamedBody {
+		return
+	}
+	httpserver.CallBeforeEarlyResponse(write.Writer, func() {
+		c.redirectResponse(write, true, func(token string, _ time.Time) bool {
+			httpserver.SendFinalBytes(write.Writer, formatRedirect(closingLocation, token, true))
+			return false
+		})
+	})
+}
+
+// redirectResponse reports whether nginx has asked for the response to write. sendRedirect reports whether it has
+// done so on the connection of write. isRefusal means that no commit depends on the client.
+func (c *Confirmations) redirectResponse(
+	write Write, isRefusal bool, sendRedirect func(token string, deadline time.Time) bool,
+) bool {
+	// nginx reads no redirect from a connection that it has closed.
+	if write.Socket.CheckConnected() != nil {
+		return false
+	}
+	watched := write.Socket
+	write.Client.BeginProxyWait()
+	defer func() { write.Client.EndProxyWait(watched) }()
+
+	token, pending := rand.Text(), &pendingWrite{writer: write.Writer, confirmed: make(chan Socket, 1)}
+	pending.isNextFinal.Store(isRefusal)
+	c.pendingWrites.Store(token, pending)
+	deadline := time.Now().Add(c.Timeout)
+	isConfirmed := sendRedirect(token, deadline)
+	if !isConfirmed {
+		select {
+		case watched = <-pending.confirmed:
+			return true
+		case <-write.Request.Context().Done():
+		case <-time.After(time.Until(deadline)):
+		}
+	}
+	if c.pendingWrites.CompareAndDelete(token, pending) {
+		return isConfirmed
+	}
+	watched = <-pending.confirmed
+	httpserver.SendFinalBytes(write.Writer, "") // No further request may use the diverted output.
+	return true
+}
+
 // confirmOnSameConnection half-closes the connection unless it reports true.
 func confirmOnSameConnection(writer http.ResponseWriter, token string, deadline time.Time) bool {
-	redirect := formatRedirect(token, false)
+	redirect := formatRedirect(confirmationLocation, token, false)
 	for range confirmationsPerReusedConnection {
 		next, err := httpserver.ReadFollowUp(writer, redirect, deadline)
 		if err != nil || !IsConfirmation(next) || next.Header.Get(TokenHeader) != token {
@@ -134,8 +164,8 @@ func (c *Confirmations) ServeConfirmation(
 ) error {
 	token := request.Header.Get(TokenHeader)
 	value, isPending := c.pendingWrites.Load(token)
-	if isPending && isReused && !value.(*pendingWrite).wasRedirected.Swap(true) {
-		httpserver.SendFinalBytes(writer, formatRedirect(token, true))
+	if isPending && isReused && !value.(*pendingWrite).isNextFinal.Swap(true) {
+		httpserver.SendFinalBytes(writer, formatRedirect(confirmationLocation, token, true))
 		return nil
 	}
 	if !isPending || !c.pendingWrites.CompareAndDelete(token, value) {
