@@ -6,8 +6,9 @@ import "photostore/internal/cluster/model"
 type Log uint8
 
 const (
-	// LogAll has every change, for about one collection grace period.
-	LogAll Log = iota
+	// LogSubscribed has every change in the buckets with model.Bucket.HasSubscriber, for about one collection grace
+	// period.
+	LogSubscribed Log = iota
 	// LogDestructions has the changes that destroy a version in a bucket that has or had versioning. They are few, so
 	// it reaches back for most of an erasure interval.
 	LogDestructions

@@ -311,6 +311,8 @@ type UpdateBucket struct {
 	// DocumentKind, unless empty, names the document to replace. An empty Document removes it.
 	DocumentKind model.DocumentKind `cbor:"5,keyasint,omitempty"`
 	Document     []byte             `cbor:"6,keyasint,omitempty"`
+	// HasSubscriber is ignored before model.Format5.
+	HasSubscriber *bool `cbor:"580,keyasint,omitempty"`
 }
 
 // Initialize is the first command of a cluster. Its batch has no session and carries the new

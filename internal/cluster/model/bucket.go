@@ -44,6 +44,10 @@ type Bucket struct {
 	Documents  map[DocumentKind][]byte `cbor:"7,keyasint,omitempty"`
 	// VersionedAt is when an update from Format4 on ended VersioningOff, in the unit of CreatedAt, or zero.
 	VersionedAt int64 `cbor:"40,keyasint,omitempty"`
+	// HasSubscriber makes the index record every change of the bucket's versions in change.LogSubscribed, so that a
+	// consumer can follow the results. It needs Format5. It is off because the record adds about 15% to the CPU time of
+	// applying a PUT, and whoever reads it turns it on. See journal/change-records.md.
+	HasSubscriber bool `cbor:"580,keyasint,omitempty"`
 }
 
 // SumDocumentSizes returns the bytes of all of the bucket's documents.

@@ -100,8 +100,8 @@ func (w *versionWorkload) drawUploadCommand(put *indexcmd.PutObject) indexcmd.Co
 }
 
 // runVersionWorkload passes through every versioning state, with clocks that differ by minutes and delayed batches.
-func runVersionWorkload(f *fixture, afterBatch func(w *versionWorkload, result indexcmd.BatchResult)) {
-	w := &versionWorkload{fixture: f, bucket: f.createBucket(model.Bucket{Name: "photos"})}
+func runVersionWorkload(f *fixture, bucket model.BucketID, afterBatch func(indexcmd.BatchResult)) {
+	w := &versionWorkload{fixture: f, bucket: bucket}
 	for step := range 1200 {
 		if step%300 == 299 {
 			versioning := []model.Versioning{model.VersioningEnabled, model.VersioningSuspended}[step/300%2]
@@ -115,7 +115,7 @@ func runVersionWorkload(f *fixture, afterBatch func(w *versionWorkload, result i
 		batch := f.buildBatch(w.drawCommand(), w.drawCommand())
 		batch.KnownIndex -= model.LogIndex(max(0, f.random.IntN(40)-30))
 		batch.Time += []int64{0, 0, 0, 300, -90_000, 90_000}[f.random.IntN(6)]
-		afterBatch(w, f.applyBatch(batch))
+		afterBatch(f.applyBatch(batch))
 	}
 }
 
@@ -131,7 +131,7 @@ func TestLogsOfEarlierFormatsGiveTheRowsAndResultsOfTheirReleases(t *testing.T) 
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			t.Parallel()
 			f, digest := newFixtureWithFormat(t, 1, format), sha256.New()
-			runVersionWorkload(f, func(*versionWorkload, indexcmd.BatchResult) {
+			runVersionWorkload(f, f.createBucket(model.Bucket{Name: "photos"}), func(indexcmd.BatchResult) {
 				if len(f.log)%10 == 0 {
 					_, _ = fmt.Fprint(digest, computeTestChecksum(t, f.Index))
 				}

@@ -35,12 +35,13 @@ func getProcessorTime(b *testing.B) time.Duration {
 // BenchmarkApply writes new keys. An operation is one object; cpu-ns/op includes compactions.
 func BenchmarkApply(b *testing.B) {
 	for _, load := range []struct {
-		batchSize int
-		isSigned  bool
-	}{{4, false}, {4, true}, {256, false}, {256, true}} {
-		b.Run(fmt.Sprintf("batch of %d, signed %t", load.batchSize, load.isSigned), func(b *testing.B) {
+		batchSize               int
+		isSigned, hasSubscriber bool
+	}{{4, false, false}, {4, true, false}, {256, false, false}, {256, true, false}, {256, true, true}} {
+		name := fmt.Sprintf("batch of %d, signed %t, subscribed %t", load.batchSize, load.isSigned, load.hasSubscriber)
+		b.Run(name, func(b *testing.B) {
 			f, batchSize := newDiskFixture(b), load.batchSize
-			bucket := f.createBucket(model.Bucket{Name: "photos"})
+			bucket := f.createBucket(model.Bucket{Name: "photos", HasSubscriber: load.hasSubscriber})
 			var proposals []model.Proposal
 			for sequence := range uint64(b.N/batchSize + 1) {
 				batch := f.buildBatch()

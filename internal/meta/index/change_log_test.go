@@ -27,10 +27,11 @@ func (f *fixture) readChanges(query change.Query) (changes []change.Change, _ ch
 func TestRecordedChangesReproduceTheVersions(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos", HasSubscriber: true})
 	var after model.LogIndex
 	versions, currentVersions := map[model.VersionID]string{}, map[string]model.VersionID{}
 	kinds := map[change.Kind]bool{}
-	runVersionWorkload(f, func(w *versionWorkload, result indexcmd.BatchResult) {
+	runVersionWorkload(f, bucket, func(result indexcmd.BatchResult) {
 		changes, _ := f.readChanges(change.Query{After: after})
 		destructions, _ := f.readChanges(change.Query{Log: change.LogDestructions, After: after})
 		after = result.Index
@@ -43,12 +44,12 @@ func TestRecordedChangesReproduceTheVersions(t *testing.T) {
 			delete(versions, recorded.Destroyed.ID)
 		}
 		listed := map[model.VersionID]string{}
-		for _, version := range f.listKeyVersions(w.bucket, "") {
+		for _, version := range f.listKeyVersions(bucket, "") {
 			listed[version.Version] = version.Key
 			require.Equal(t, version.IsLatest && !version.IsDeleteMarker, currentVersions[version.Key] == version.Version)
 		}
 		require.Equal(t, listed, versions)
-		isVersioned := f.state.Load().BucketsByID[w.bucket].Versioning != model.VersioningOff
+		isVersioned := f.state.Load().BucketsByID[bucket].Versioning != model.VersioningOff
 		require.ElementsMatch(t, destructions, slices.DeleteFunc(changes,
 			func(recorded change.Change) bool { return recorded.Destroyed.ID == 0 || !isVersioned }))
 	})
@@ -60,12 +61,12 @@ func TestChangeLogsAreDroppedWithinAnErasureInterval(t *testing.T) {
 	const erasureInterval = time.Minute
 	f := newFixture(t, 1)
 	f.planner.SetErasureInterval(erasureInterval)
-	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningSuspended})
+	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningSuspended, HasSubscriber: true})
 	for range 100 {
 		f.requireCommit(f.buildPut(bucket, "photo"))
 		f.advanceTime(time.Second, time.Second)
 	}
-	for log, maxAge := range map[change.Log]time.Duration{change.LogAll: testGrace, change.LogDestructions: 45 * time.Second} {
+	for log, maxAge := range map[change.Log]time.Duration{change.LogSubscribed: testGrace, change.LogDestructions: 45 * time.Second} {
 		changes, horizon := f.readChanges(change.Query{Log: log})
 		require.InDelta(t, maxAge.Seconds()*15/16, len(changes), maxAge.Seconds()/16+1)
 		require.Equal(t, changes[0].Time-1000, horizon.Time)
@@ -80,7 +81,13 @@ func TestPagesOfChangesSelectABucketAndAPrefix(t *testing.T) {
 	t.Parallel()
 	const keyCount = 30_000
 	f := newFixture(t, 1)
-	buckets := []model.BucketID{f.createBucket(model.Bucket{Name: "even"}), f.createBucket(model.Bucket{Name: "odd"})}
+	var buckets []model.BucketID
+	for _, name := range []string{"even", "odd"} {
+		bucket := f.createBucket(model.Bucket{Name: name})
+		f.requireCommit(f.buildPut(bucket, "key-002 without a subscriber"))
+		f.requireCommit(indexcmd.Command{UpdateBucket: &indexcmd.UpdateBucket{Bucket: bucket, HasSubscriber: new(true)}})
+		buckets = append(buckets, bucket)
+	}
 	f.commitMany(keyCount, func(i int) indexcmd.Command { return f.buildPut(buckets[i%2], formatKey(i)) })
 	require.True(t, f.query(indexquery.Query{Changes: &change.Query{}}).Changes.IsTruncated)
 	changes, _ := f.readChanges(change.Query{Bucket: buckets[1], Prefix: "key-002"})

@@ -9,7 +9,15 @@ import (
 
 // recordChange follows the writes of m. version is the one that m has added, edited or removed.
 func (t *Transaction) recordChange(m *mutation, version *model.Object) {
-	if t.Format < model.Format5 {
+	destroyed := m.destroyed
+	if m.backdated != nil && m.backdated.IsNullVersion {
+		destroyed = m.backdated // Its successor has replaced it.
+	}
+	isSelected := [change.LogCount]bool{
+		change.LogSubscribed:   m.key.bucket.HasSubscriber,
+		change.LogDestructions: destroyed != nil && m.key.bucket.Versioning != model.VersioningOff,
+	}
+	if t.Format < model.Format5 || isSelected == [change.LogCount]bool{} {
 		return
 	}
 	recorded := change.Change{
@@ -27,15 +35,13 @@ func (t *Transaction) recordChange(m *mutation, version *model.Object) {
 	if current != nil {
 		recorded.CurrentVersion = current.Version
 	}
-	if m.destroyed != nil {
-		recorded.Destroyed = change.DescribeVersion(&m.destroyed.Object)
-	} else if m.backdated != nil && m.backdated.IsNullVersion {
-		recorded.Destroyed = recorded.Version // Its successor has replaced it.
+	if destroyed != nil {
+		recorded.Destroyed = change.DescribeVersion(&destroyed.Object)
 	}
-	encoded := &t.encodedChanges
-	encoded[change.LogAll] = rows.AppendChange(encoded[change.LogAll], &recorded)
-	if recorded.Destroyed.ID != 0 && m.key.bucket.Versioning != model.VersioningOff {
-		encoded[change.LogDestructions] = rows.AppendChange(encoded[change.LogDestructions], &recorded)
+	for log := range change.LogCount {
+		if isSelected[log] {
+			t.encodedChanges[log] = rows.AppendChange(t.encodedChanges[log], &recorded)
+		}
 	}
 }
 

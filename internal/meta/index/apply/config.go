@@ -201,6 +201,9 @@ func (t *Transaction) updateBucket(command *indexcmd.UpdateBucket) error {
 	if command.SetLifecycle {
 		bucket.Lifecycle = command.Lifecycle
 	}
+	if t.Format >= model.Format5 {
+		assignIfSet(&bucket.HasSubscriber, command.HasSubscriber)
+	}
 	if command.DocumentKind != "" {
 		bucket.Documents = map[model.DocumentKind][]byte{}
 		maps.Copy(bucket.Documents, previous.Documents)

@@ -64,7 +64,7 @@ const (
 
 	// TableBucketLoss has the result of Reader.ReadBucketLossTime for each bucket.
 	TableBucketLoss Table = 'M'
-	// TableChangeLog and TableDestructionLog hold change.LogAll and change.LogDestructions, by log index.
+	// TableChangeLog and TableDestructionLog hold change.LogSubscribed and change.LogDestructions, by log index.
 	TableChangeLog      Table = 'a'
 	TableDestructionLog Table = 'A'
 
