@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"go/ast"
@@ -33,7 +34,11 @@ type cborField struct{ typeName, number, name string }
 
 func (f cborField) getSlot() string { return f.typeName + " " + f.number }
 
-func listStructFields(typeName string, definition *ast.StructType) (fields []cborField) {
+// listStructFields includes the fields of embedded structs, whose numbers share one map with the others. definitions
+// has every struct, by package and name.
+func listStructFields(
+	typeName string, definition *ast.StructType, definitions map[string]*ast.StructType,
+) (fields []cborField) {
 	isArray := false
 	for _, field := range definition.Fields.List {
 		var tag string
@@ -42,7 +47,13 @@ func listStructFields(typeName string, definition *ast.StructType) (fields []cbo
 		}
 		names := field.Names
 		if names == nil {
-			names = []*ast.Ident{ast.NewIdent(types.ExprString(field.Type))}
+			embeddedName := types.ExprString(field.Type)
+			names = []*ast.Ident{ast.NewIdent(embeddedName)}
+			packageName, _, _ := strings.Cut(typeName, ".")
+			embedded := cmp.Or(definitions[embeddedName], definitions[packageName+"."+embeddedName])
+			if embedded != nil && tag == "" && !isArray {
+				fields = append(fields, listStructFields(typeName, embedded, definitions)...)
+			}
 		}
 		for _, name := range names {
 			switch number, options, _ := strings.Cut(tag, ","); {
@@ -60,6 +71,7 @@ func listStructFields(typeName string, definition *ast.StructType) (fields []cbo
 
 func listCBORFields(t *testing.T) (fields []cborField) {
 	root := filepath.Join(harness.GetRepositoryRoot(), "internal")
+	definitions := map[string]*ast.StructType{}
 	require.NoError(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
 			return err
@@ -74,11 +86,14 @@ func listCBORFields(t *testing.T) (fields []cborField) {
 				continue
 			}
 			if definition, isStruct := specification.Type.(*ast.StructType); isStruct {
-				fields = append(fields, listStructFields(file.Name.Name+"."+specification.Name.Name, definition)...)
+				definitions[file.Name.Name+"."+specification.Name.Name] = definition
 			}
 		}
 		return nil
 	}))
+	for typeName, definition := range definitions {
+		fields = append(fields, listStructFields(typeName, definition, definitions)...)
+	}
 	return fields
 }
 

@@ -5,7 +5,8 @@ import "time"
 // DefaultUploadExpiry is how long a multipart upload may stay idle unless Settings says otherwise.
 const DefaultUploadExpiry = 7 * 24 * time.Hour
 
-// Settings are the cluster-wide parameters that the index stores.
+// Settings are the cluster-wide parameters that the index stores. Operators set the first six, and the leader the next
+// two. The embedded records are what the index has noted by itself, and share the encoding of the settings.
 type Settings struct {
 	// RepairDelay is how long a data node stays down before it is replaced.
 	RepairDelay time.Duration `cbor:"1,keyasint,omitempty"`
@@ -22,17 +23,22 @@ type Settings struct {
 	// IndexFull is set by the leader while a metadata disk is nearly full. The index then refuses
 	// new objects, parts and uploads, and still takes deletes.
 	IndexFull bool `cbor:"7,keyasint,omitempty"`
-	// SalvagedLineage is the last lineage in which collection was seen enabled.
-	SalvagedLineage Lineage `cbor:"20,keyasint,omitempty"`
-	// LastBackupAt is when the newest complete backup began, in milliseconds since the Unix epoch.
-	LastBackupAt int64 `cbor:"21,keyasint,omitempty"`
-	// LastArchiveAt is the last time up to which an archive could restore, in the same unit. It is stored from Format4.
-	LastArchiveAt int64 `cbor:"137,keyasint,omitempty"`
 	// MovementVnodes is statusapi.Movement.TotalVnodes, which the leader stores for its successor.
 	MovementVnodes int `cbor:"22,keyasint,omitempty"`
-	// VersionedBucketDeletedAt is when the last bucket with versioning was deleted, in milliseconds since the
-	// Unix epoch. It is stored from Format4.
-	VersionedBucketDeletedAt int64 `cbor:"90,keyasint,omitempty"`
+
+	RecoveryState
+	ErasureState
+}
+
+// RecoveryState is the index's record of backups, restores and losses. Its times are in milliseconds since the Unix
+// epoch. The fields with numbers from 90 on are stored from Format4 at the earliest.
+type RecoveryState struct {
+	// SalvagedLineage is the last lineage in which collection was seen enabled.
+	SalvagedLineage Lineage `cbor:"20,keyasint,omitempty"`
+	// LastBackupAt is when the newest complete backup began.
+	LastBackupAt int64 `cbor:"21,keyasint,omitempty"`
+	// LastArchiveAt is the last time up to which an archive could restore.
+	LastArchiveAt int64 `cbor:"137,keyasint,omitempty"`
 	// LostVersionCount counts the versions that were removed because no disk had their bytes, from Format4 on.
 	LostVersionCount int64 `cbor:"91,keyasint,omitempty"`
 	// IsClosed is set by a restore, whose index may have revoked access keys and outdated ACLs. S3
@@ -40,9 +46,6 @@ type Settings struct {
 	IsClosed          bool        `cbor:"55,keyasint,omitempty"`
 	AdmittedAccessKey string      `cbor:"56,keyasint,omitempty"`
 	RestoreKind       RestoreKind `cbor:"57,keyasint,omitempty"`
-
-	// The remaining fields are stored from Format4. Their times are in milliseconds since the Unix epoch.
-
 	// InterruptedRestoreCount is the number of consecutive earlier restores that the backup of the last one has as
 	// unfinished. The last restore continues them.
 	InterruptedRestoreCount int `cbor:"180,keyasint,omitempty"`
@@ -52,6 +55,18 @@ type Settings struct {
 	RestoreEndedAt int64 `cbor:"182,keyasint,omitempty"`
 	// CollectionResumedAt is when CollectionEnabled last became true, or zero.
 	CollectionResumedAt int64 `cbor:"183,keyasint,omitempty"`
+	// MaxRestoredNodeID is the highest node ID with which the current lineage began, or zero if that is unknown.
+	MaxRestoredNodeID NodeID `cbor:"412,keyasint,omitempty"`
+	// PossibleLossAt, unless zero, is when an operator started the group although a rollback was not ruled out.
+	// Turning collection on clears it. It is stored from Format5.
+	PossibleLossAt int64 `cbor:"500,keyasint,omitempty"`
+}
+
+// ErasureState is what the proof of deletion needs to know about things that have left the index. It is stored from
+// Format4, and its times are in milliseconds since the Unix epoch.
+type ErasureState struct {
+	// VersionedBucketDeletedAt is when the last bucket with versioning was deleted.
+	VersionedBucketDeletedAt int64 `cbor:"90,keyasint,omitempty"`
 	// LastReplacedDisk is the name of the last replaced data node that has left the placement map, or "unknown".
 	LastReplacedDisk string `cbor:"184,keyasint,omitempty"`
 	// PutDiscardedAt is when the last internal upload was aborted or expired. MaxDiscardedPutAge is the highest age of
@@ -62,11 +77,6 @@ type Settings struct {
 	// have a generation below Format4Generation.
 	Format4UpgradedAt int64      `cbor:"230,keyasint,omitempty"`
 	Format4Generation Generation `cbor:"231,keyasint,omitempty"`
-	// MaxRestoredNodeID is the highest node ID with which the current lineage began, or zero if that is unknown.
-	MaxRestoredNodeID NodeID `cbor:"412,keyasint,omitempty"`
-	// PossibleLossAt, unless zero, is when an operator started the group although a rollback was not ruled out.
-	// Turning collection on clears it. It is stored from Format5.
-	PossibleLossAt int64 `cbor:"500,keyasint,omitempty"`
 }
 
 // RestoreKind says how the current lineage began. The values are stored.

@@ -12,7 +12,7 @@ import (
 // The last restore has the lineage 1000, because its member's clock was slow.
 func TestLostPeriodReachesFromTheBackupToTheEndOfItsRestore(t *testing.T) {
 	backup := indexquery.RestorePoint{Time: 2000, Kind: model.RestoreBackup}
-	finished := model.Settings{CollectionEnabled: true, CollectionResumedAt: 9000}
+	finished := model.Settings{CollectionEnabled: true, RecoveryState: model.RecoveryState{CollectionResumedAt: 9000}}
 	for name, test := range map[string]struct {
 		points     []indexquery.RestorePoint
 		settings   model.Settings
@@ -24,11 +24,16 @@ func TestLostPeriodReachesFromTheBackupToTheEndOfItsRestore(t *testing.T) {
 			[]indexquery.RestorePoint{backup, {Time: 5000, Kind: model.RestoreBackup, PreviousFinishedAt: 3000}},
 			finished, []int64{2500, 5000}, []int64{1500, 3500, 9500},
 		},
-		"fork":                {[]indexquery.RestorePoint{{Time: 5000, ForkTime: 2000}}, finished, []int64{2500}, []int64{1500}},
+		"fork": {
+			[]indexquery.RestorePoint{{Time: 5000, ForkTime: 2000}}, finished, []int64{2500}, []int64{1500},
+		},
 		"fork without a time": {[]indexquery.RestorePoint{{Time: 5000}}, finished, []int64{1500}, []int64{9500}},
 		"before format 4": {
 			[]indexquery.RestorePoint{backup},
-			model.Settings{CollectionEnabled: true, Format4UpgradedAt: 8000, RestoreEndedAt: 8000},
+			model.Settings{
+				CollectionEnabled: true, RecoveryState: model.RecoveryState{RestoreEndedAt: 8000},
+				ErasureState: model.ErasureState{Format4UpgradedAt: 8000},
+			},
 			[]int64{7999}, []int64{1500, 8000},
 		},
 	} {
@@ -36,7 +41,7 @@ func TestLostPeriodReachesFromTheBackupToTheEndOfItsRestore(t *testing.T) {
 			require.Greater(t, findLostPeriodEnd(test.points, &test.settings, 1000, targetTime), targetTime, name)
 		}
 		for _, targetTime := range test.kept {
-			require.Zero(t, findLostPeriodEnd(test.points, &test.settings, 1000, targetTime), "%s at %d", name, targetTime)
+			require.Zero(t, findLostPeriodEnd(test.points, &test.settings, 1000, targetTime), name)
 		}
 	}
 }
