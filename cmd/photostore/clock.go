@@ -28,7 +28,7 @@ func (c *clockSetCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if format := client.GetState().Format; format < model.Format5 {
-		return fmt.Errorf("the cluster has format %d, and gets a cluster time with format 5; finish the upgrade", format)
+		return fmt.Errorf("the cluster has format %d, but a cluster time needs format 5; finish the upgrade", format)
 	}
 	now := time.Now()
 	result, err := client.Commit(ctx, indexcmd.Command{SetClock: &indexcmd.SetClock{Time: now.UnixMilli()}})

@@ -41,7 +41,7 @@ func (c *ClusterClock) GetLastClockReset() ClockReset {
 	return c.ClockResets[len(c.ClockResets)-1]
 }
 
-// SelectPrefix returns the entries of the log up to targetTime. A time that has occurred twice means its last occurrence.
+// SelectPrefix returns the entries of the log up to targetTime, or up to its last occurrence if it has had two.
 func (c *ClusterClock) SelectPrefix(targetTime int64) LogPrefix {
 	for _, reset := range slices.Backward(c.ClockResets) {
 		if reset.Time <= targetTime {

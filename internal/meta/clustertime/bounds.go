@@ -23,8 +23,8 @@ func ComputeBounds(readings []time.Time, voterCount int) Bounds {
 func (b Bounds) IsZero() bool { return b.Earliest.IsZero() }
 
 // EstimateReading returns what a member's clock showed when its answer arrived. The answer had reading, truncated to
-// milliseconds, and took roundTrip. The result is localTime, the local clock at the arrival, as far as the answer allows
-// that. The delays of messages therefore add no error if the clocks are synchronized.
+// milliseconds, and took roundTrip. The result is localTime, the local clock at the arrival, as far as the answer
+// allows that. The delays of messages therefore add no error if the clocks are synchronized.
 func EstimateReading(reading, localTime time.Time, roundTrip time.Duration) time.Time {
 	return selectEarlier(selectLater(localTime.Round(0), reading), reading.Add(roundTrip+time.Millisecond))
 }

@@ -199,7 +199,8 @@ func TestOneWrongMemberNeverMovesTheTimeOfAWrite(t *testing.T) {
 		for range 500 {
 			switch random.IntN(5) {
 			case 0:
-				l.offsets = []time.Duration{drawDuration() - drawDuration(), 0, 0}[:2+random.IntN(2)]
+				offset := drawDuration() * time.Duration(1-2*random.IntN(2))
+				l.offsets = []time.Duration{offset, 0, 0}[:2+random.IntN(2)]
 			case 1:
 				l.restartAfter(drawDuration())
 			case 2:

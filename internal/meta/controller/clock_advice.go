@@ -14,7 +14,8 @@ const maxLifecycleLag = 24 * time.Hour
 
 func adviseOnClock(clock statusapi.Clock) []statusapi.Advice {
 	advice := statusapi.Advice{
-		Remedy: "correct the hosts' clocks, and then set the cluster time if it still differs", Command: "photostore clock set",
+		Remedy:  "correct the hosts' clocks, and then set the cluster time if it still differs",
+		Command: "photostore clock set",
 	}
 	switch {
 	case math.Abs(clock.OffsetSeconds) > model.ClockTolerance.Seconds():

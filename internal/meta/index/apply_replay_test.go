@@ -83,7 +83,8 @@ func (w *versionWorkload) drawCommand() indexcmd.Command {
 // drawUploadCommand starts an upload, and returns the command that ends an earlier one.
 func (w *versionWorkload) drawUploadCommand(put *indexcmd.PutObject) indexcmd.Command {
 	upload := model.Upload{Key: put.Object.Key, IsInternal: w.random.IntN(3) > 0}
-	id := w.requireCommit(indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{Bucket: w.bucket, Upload: upload}}).Upload
+	creation := &indexcmd.CreateUpload{Bucket: w.bucket, Upload: upload}
+	id := w.requireCommit(indexcmd.Command{CreateUpload: creation}).Upload
 	ref := indexcmd.UploadRef{Target: indexcmd.ObjectKey{Bucket: w.bucket, Key: upload.Key}, ID: id}
 	if upload.IsInternal {
 		w.uploads = append(w.uploads, ref)

@@ -46,7 +46,8 @@ func TestRecordedChangesReproduceTheVersions(t *testing.T) {
 		listed := map[model.VersionID]string{}
 		for _, version := range f.listKeyVersions(bucket, "") {
 			listed[version.Version] = version.Key
-			require.Equal(t, version.IsLatest && !version.IsDeleteMarker, currentVersions[version.Key] == version.Version)
+			isCurrent := version.IsLatest && !version.IsDeleteMarker
+			require.Equal(t, isCurrent, currentVersions[version.Key] == version.Version)
 		}
 		require.Equal(t, listed, versions)
 		isVersioned := f.state.Load().BucketsByID[bucket].Versioning != model.VersioningOff
@@ -66,7 +67,9 @@ func TestChangeLogsAreDroppedWithinAnErasureInterval(t *testing.T) {
 		f.requireCommit(f.buildPut(bucket, "photo"))
 		f.advanceTime(time.Second, time.Second)
 	}
-	for log, maxAge := range map[change.Log]time.Duration{change.LogSubscribed: testGrace, change.LogDestructions: 45 * time.Second} {
+	for log, maxAge := range map[change.Log]time.Duration{
+		change.LogSubscribed: testGrace, change.LogDestructions: 45 * time.Second,
+	} {
 		changes, horizon := f.readChanges(change.Query{Log: log})
 		require.InDelta(t, maxAge.Seconds()*15/16, len(changes), maxAge.Seconds()/16+1)
 		require.Equal(t, changes[0].Time-1000, horizon.Time)
@@ -85,7 +88,8 @@ func TestPagesOfChangesSelectABucketAndAPrefix(t *testing.T) {
 	for _, name := range []string{"even", "odd"} {
 		bucket := f.createBucket(model.Bucket{Name: name})
 		f.requireCommit(f.buildPut(bucket, "key-002 without a subscriber"))
-		f.requireCommit(indexcmd.Command{UpdateBucket: &indexcmd.UpdateBucket{Bucket: bucket, HasSubscriber: new(true)}})
+		update := &indexcmd.UpdateBucket{Bucket: bucket, HasSubscriber: new(true)}
+		f.requireCommit(indexcmd.Command{UpdateBucket: update})
 		buckets = append(buckets, bucket)
 	}
 	f.commitMany(keyCount, func(i int) indexcmd.Command { return f.buildPut(buckets[i%2], formatKey(i)) })

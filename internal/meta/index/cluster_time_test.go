@@ -57,7 +57,8 @@ func TestClockSetTakesAForwardStepBack(t *testing.T) {
 	f.setClock(-365 * day)
 
 	// The leader had stamped this entry before it applied the reset.
-	require.Equal(t, f.now.UnixMilli(), f.commitWithStamp(indexcmd.Stamp{Time: wrong.ModifiedAt}, f.buildPut(bucket, "photo")))
+	staleStamp := indexcmd.Stamp{Time: wrong.ModifiedAt}
+	require.Equal(t, f.now.UnixMilli(), f.commitWithStamp(staleStamp, f.buildPut(bucket, "photo")))
 	clock := f.GetClock()
 	require.True(t, clock.SelectPrefix(f.now.UnixMilli()).HasVersion(wrong.Version, wrong.ModifiedAt))
 	require.False(t, clock.SelectPrefix(f.now.UnixMilli()-1).HasVersion(wrong.Version, wrong.ModifiedAt))

@@ -11,7 +11,7 @@ import (
 )
 
 func TestFastClocksHideNoAge(t *testing.T) {
-	f := newFixture(t, 1)
+	f := newFixtureWithFormat(t, 1, model.Format4)
 	present := f.now
 	f.now = present.AddDate(1, 0, 0)
 	f.requireCommit(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{LastBackupAt: f.now.UnixMilli()}})

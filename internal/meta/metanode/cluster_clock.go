@@ -23,7 +23,7 @@ const (
 	maxClockPollAge    = 10 * time.Second
 )
 
-// clusterClock connects a clustertime.Stamper to the clocks. Its zero value is ready, and it is safe for concurrent use.
+// clusterClock connects a clustertime.Stamper to the clocks. Its zero value is ready and safe for concurrent use.
 type clusterClock struct {
 	lastPoll atomic.Pointer[clockPoll]
 

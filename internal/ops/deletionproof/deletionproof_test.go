@@ -57,11 +57,13 @@ func TestVersionIsHeldFromTheWriteOfAMarkerWithAFutureDate(t *testing.T) {
 }
 
 func TestVersionIsHeldAlthoughItsMarkerHasADateThatAClockResetTookBack(t *testing.T) {
+	origin := model.VersionOrigin{IsKnown: true, Predecessor: 1}
 	history := indexread.KeyHistory{
-		{Version: 2, ModifiedAt: 1020, IsDeleteMarker: true, Origin: model.VersionOrigin{IsKnown: true, Predecessor: 1}},
+		{Version: 2, ModifiedAt: 1020, IsDeleteMarker: true, Origin: origin},
 		{Version: 1, ModifiedAt: 10},
 	}
-	indexread.ApplyClockResets([]indexread.KeyHistory{history}, []model.ClockReset{{LastID: 2, FormerTime: 1030, Time: 30}})
+	resets := []model.ClockReset{{LastID: 2, FormerTime: 1030, Time: 30}}
+	indexread.ApplyClockResets([]indexread.KeyHistory{history}, resets)
 	require.Equal(t, 2, countHeldVersions(history, 25, false))
 	require.Zero(t, countHeldVersions(history, 15, false))
 }

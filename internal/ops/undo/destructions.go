@@ -21,13 +21,20 @@ type destructionReader struct {
 	lastKey       string
 }
 
-func newDestructionReader(index Index, bucket *model.Bucket, keyPrefix string, prefix model.LogPrefix) *destructionReader {
+func newDestructionReader(
+	index Index, bucket *model.Bucket, keyPrefix string, prefix model.LogPrefix,
+) *destructionReader {
 	return &destructionReader{
 		index: index, prefix: prefix, versionsByKey: map[string][]change.Version{},
 		query: change.Query{Log: change.LogDestructions, Bucket: bucket.ID, Prefix: keyPrefix},
 		// The destructions of a bucket without versioning are not recorded.
 		isComplete: bucket.VersionedAt <= prefix.Time,
 	}
+}
+
+// hasBucket reports whether prefix has created bucket. Buckets and versions get their IDs from one counter.
+func hasBucket(prefix model.LogPrefix, bucket *model.Bucket) bool {
+	return prefix.HasVersion(model.VersionID(bucket.ID), bucket.CreatedAt)
 }
 
 // readNewRecords follows a listing. Every version that the listing lacks has its record by then.
@@ -62,7 +69,7 @@ func (r *destructionReader) takeVersions(key string) []change.Version {
 // hasUnnamedLoss reports whether a key may have lost an object after the target time without a record. It follows the
 // last call of readNewRecords.
 func (r *destructionReader) hasUnnamedLoss(ctx context.Context, bucket *model.Bucket) (bool, error) {
-	if r.prefix.Time < bucket.CreatedAt {
+	if !hasBucket(r.prefix, bucket) {
 		// An earlier bucket of that name may have had objects.
 		result, _, err := indexread.RunQuery(ctx, r.index, indexquery.Query{Settings: true})
 		if err != nil || result.Settings.VersionedBucketDeletedAt > r.prefix.Time {

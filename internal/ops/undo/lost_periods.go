@@ -66,8 +66,8 @@ func CheckClockResets(clock *model.ClusterClock, targetTime int64) error {
 	for _, reset := range clock.ClockResets {
 		lead := reset.FormerTime - reset.Time
 		if !reset.IsUpgrade && reset.Time-lead <= targetTime && targetTime < reset.Time {
-			return fmt.Errorf("the cluster time was %v ahead until `photostore clock set` at %s, so earlier writes may "+
-				"be dated too late; compare the time with the versions' dates, and give --ignore-clock",
+			return fmt.Errorf("the cluster time was %v ahead until `photostore clock set` at %s, so earlier writes "+
+				"may be dated too late; compare the time with the versions' dates, and give --ignore-clock",
 				(time.Duration(lead) * time.Millisecond).Round(time.Second), formatTime(reset.Time))
 		}
 	}

@@ -97,7 +97,9 @@ func (p planner) findTarget(versions []pastVersion) int {
 
 // planKey takes the remaining versions of key, and those that were destroyed after p.prefix. The action is empty if
 // the key needs none. Unless isComplete is set, destroyed may lack some.
-func (p planner) planKey(key string, listed indexread.KeyHistory, destroyed []change.Version, isComplete bool) *keyPlan {
+func (p planner) planKey(
+	key string, listed indexread.KeyHistory, destroyed []change.Version, isComplete bool,
+) *keyPlan {
 	plan, versions := &keyPlan{key: key}, p.listPastVersions(listed, destroyed)
 	if len(listed) > 0 {
 		plan.newest = listed[0]
@@ -146,7 +148,9 @@ func hasGapAbove(listed indexread.KeyHistory, target, source model.VersionID) bo
 
 // findAttributes returns the tags and the ACL that source had at the end of p.prefix, and whether they have changed
 // since. now is the cluster time.
-func (p planner) findAttributes(source *model.Object, now int64) (attributes model.Attributes, hasChanged, isKnown bool) {
+func (p planner) findAttributes(
+	source *model.Object, now int64,
+) (attributes model.Attributes, hasChanged, isKnown bool) {
 	if p.undoesOnlyDeletes {
 		return source.Attributes, false, true
 	}

@@ -103,9 +103,6 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 		return nil, fmt.Errorf("no bucket is named %q", options.Bucket)
 	case bucket.Versioning != model.VersioningEnabled:
 		return nil, fmt.Errorf("bucket %q does not have versioning enabled, which an undo needs", bucket.Name)
-	case options.Time.UnixMilli() < bucket.CreatedAt && !options.UndoesOnlyDeletes:
-		return nil, fmt.Errorf("bucket %q was created at %s, after the given time",
-			bucket.Name, time.UnixMilli(bucket.CreatedAt).UTC().Format(time.RFC3339Nano))
 	}
 	u := &undoer{Options: options, index: index, bucket: bucket}
 	if err := u.selectPrefix(ctx); err != nil {
@@ -134,6 +131,9 @@ func (u *undoer) selectPrefix(ctx context.Context) error {
 	clock := results[1].Clock
 	u.lastVersion, u.startIndex, u.startTime = model.VersionID(results[0].LastID), state.Index, clock.Time
 	u.planner = planner{prefix: clock.SelectPrefix(u.Time.UnixMilli()), undoesOnlyDeletes: u.UndoesOnlyDeletes}
+	if !hasBucket(u.prefix, u.bucket) && !u.UndoesOnlyDeletes {
+		return fmt.Errorf("bucket %q was created at %s, after the given time", u.Bucket, formatTime(u.bucket.CreatedAt))
+	}
 	if err := CheckClockResets(clock, u.prefix.Time); err != nil && !u.IgnoresClock {
 		return err
 	}
@@ -155,7 +155,7 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 			plan.action = ActionSkip
 		}
 		plans = append(plans, plan)
-		needsManifest := plan.action == "" && !(u.UndoesOnlyDeletes && u.destructions.isComplete)
+		needsManifest := plan.action == "" && (!u.UndoesOnlyDeletes || !u.destructions.isComplete)
 		if plan.source != 0 && (plan.isCommitted() || needsManifest) {
 			withSource = append(withSource, plan)
 		}

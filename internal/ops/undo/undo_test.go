@@ -50,7 +50,9 @@ func (x *testIndex) createBucket(versioning model.Versioning) {
 	require.NoError(x, err)
 }
 
-func (x *testIndex) QueryAll(_ context.Context, queries []indexquery.Query) ([]indexquery.QueryResult, indexquery.State, error) {
+func (x *testIndex) QueryAll(
+	_ context.Context, queries []indexquery.Query,
+) ([]indexquery.QueryResult, indexquery.State, error) {
 	return x.index.Read(queries)
 }
 
@@ -88,12 +90,14 @@ func (x *testIndex) putObject(key string) model.VersionID {
 }
 
 func (x *testIndex) deleteObject(key string, version model.VersionID) model.VersionID {
-	return x.commit(indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{Target: x.getTarget(key), Version: version}}).Version
+	deletion := &indexcmd.DeleteObject{Target: x.getTarget(key), Version: version}
+	return x.commit(indexcmd.Command{DeleteObject: deletion}).Version
 }
 
 func (x *testIndex) changeTags(key string) {
 	tags := []model.Pair{{Name: "index", Value: fmt.Sprint(x.index.GetState().Index)}}
-	x.commit(indexcmd.Command{UpdateObject: &indexcmd.UpdateObject{Target: x.getTarget(key), SetTags: true, Tags: tags}})
+	update := &indexcmd.UpdateObject{Target: x.getTarget(key), SetTags: true, Tags: tags}
+	x.commit(indexcmd.Command{UpdateObject: update})
 }
 
 func (x *testIndex) setVersioning(versioning model.Versioning) {
@@ -316,7 +320,8 @@ func TestUndoOrdersTheVersionsAroundAClockResetByTheLog(t *testing.T) {
 		x.changeTags("kept")
 		if format == model.Format5 {
 			x.setClockBack(time.Hour)
-			_, err := Run(t.Context(), x, Options{Bucket: "photos", Time: x.now.Add(-time.Minute), UndoesOnlyDeletes: true})
+			options := Options{Bucket: "photos", Time: x.now.Add(-time.Minute), UndoesOnlyDeletes: true}
+			_, err := Run(t.Context(), x, options)
 			require.ErrorContains(t, err, "--ignore-clock")
 		} else {
 			x.now = x.now.Add(-time.Hour)
@@ -329,6 +334,22 @@ func TestUndoOrdersTheVersionsAroundAClockResetByTheLog(t *testing.T) {
 		actions, _ := x.runUndo(Options{Time: target})
 		require.Equal(t, map[string]Action{"overwritten": ActionRevert, "tagged": ActionUnknown}, actions, name)
 	}
+}
+
+func TestUndoWorksInABucketThatWasSetUpWhileTheClockWasAhead(t *testing.T) {
+	t.Parallel()
+	x := newTestIndex(t, model.NewestFormat, model.VersioningOff)
+	x.now = x.now.Add(time.Hour)
+	x.commit(indexcmd.Command{DeleteBucket: &x.bucket.ID})
+	x.createBucket(model.VersioningOff)
+	x.setVersioning(model.VersioningEnabled)
+	x.setClockBack(time.Hour)
+	target := x.now
+	x.putObject("photo")
+	x.deleteObject("removed", x.putObject("removed"))
+	actions, report := x.runUndo(Options{Time: target})
+	require.Equal(t, map[string]Action{"photo": ActionHide}, actions)
+	require.True(t, report.IsComplete())
 }
 
 func TestKeyIsUnknownBetweenInvertedDatesOfFormat4(t *testing.T) {

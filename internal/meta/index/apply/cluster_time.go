@@ -1,17 +1,19 @@
 package apply
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
 )
 
 const (
 	// maxClockResetCount bounds the header.
 	maxClockResetCount = 8
-	// maxSetClockDifference is how far a SetClock may differ from the members' last reading. It covers the delays of both.
+	// maxSetClockDifference is how far a SetClock may differ from the members' last reading. It covers their delays.
 	maxSetClockDifference = 10 * time.Second
 )
 
@@ -47,7 +49,8 @@ func (t *Transaction) resetClock(reset model.ClockReset) {
 }
 
 func (t *Transaction) setClock(command *indexcmd.SetClock) (result indexcmd.CommandResult, err error) {
-	if difference := time.Duration(command.Time-t.LeaderTime) * time.Millisecond; difference.Abs() > maxSetClockDifference {
+	difference := time.Duration(command.Time-t.LeaderTime) * time.Millisecond
+	if difference.Abs() > maxSetClockDifference {
 		return result, model.Errorf(model.CodeInvalidRequest,
 			"this host's clock differs from the metadata nodes' by %v; correct the clocks first", difference)
 	}
@@ -77,4 +80,13 @@ func (t *Transaction) limitRecordedTimes() {
 		releaseTimes[hash] = min(releasedAt, t.Time)
 	}
 	t.SealedTagReleaseTimes = releaseTimes
+	for _, id := range slices.Sorted(maps.Keys(t.BucketsByID)) {
+		if bucket := *t.BucketsByID[id]; bucket.VersionedAt > t.Time {
+			bucket.VersionedAt = t.Time
+			t.writeBucket(&bucket)
+		}
+		if t.ReadBucketLossTime(id) > t.Time {
+			t.setRow(rows.TableBucketLoss.EncodeNumber(uint64(id)), rows.EncodeTime(t.Time))
+		}
+	}
 }

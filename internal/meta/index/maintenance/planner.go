@@ -72,7 +72,8 @@ func (p *Planner) PlanStep(v *query.View, elapsed time.Duration, now time.Time) 
 	p.uploads.runStep(v, elapsed, func() bool { return p.planUploads(v, &steps) })
 	// A restored index may have a lifecycle rule that was removed after the backup. A delete marker from a
 	// cluster time that lags would let the version below it expire early.
-	if !v.Settings.IsClosed && v.LeaderTime-v.LimitByClusterTime(v.LeaderTime) <= model.MaxUnconfirmedClockStep.Milliseconds() {
+	lag := v.LeaderTime - v.LimitByClusterTime(v.LeaderTime)
+	if !v.Settings.IsClosed && lag <= model.MaxUnconfirmedClockStep.Milliseconds() {
 		steps = append(steps, p.lifecycle.planStep(v, elapsed)...)
 	}
 	return steps

@@ -99,7 +99,8 @@ func AppendChange(data []byte, recorded *change.Change) []byte {
 func appendChangedVersion(data []byte, version *change.Version, now int64) []byte {
 	flags := selectFlag(flagNullVersion, version.IsNullVersion) | selectFlag(flagDeleteMarker, version.IsDeleteMarker) |
 		selectFlag(flagPublic, version.IsPublic)
-	for _, number := range [...]uint64{flags, uint64(version.ID), uint64(now - version.WrittenAt), uint64(version.Size)} {
+	age := now - version.WrittenAt
+	for _, number := range [...]uint64{flags, uint64(version.ID), uint64(age), uint64(version.Size)} {
 		data = binary.AppendUvarint(data, number)
 	}
 	return data
@@ -119,7 +120,7 @@ func (d *changeDecoder) readNumber() (number uint64) {
 func (d *changeDecoder) readKey() string {
 	size := d.readNumber()
 	if size > uint64(len(d.data)) {
-		d.reader.RecordError(fmt.Errorf("a recorded change has a key of %d bytes, expected at most %d", size, len(d.data)))
+		d.reader.RecordError(fmt.Errorf("a changed key has %d bytes, expected at most %d", size, len(d.data)))
 		d.data = nil
 		return ""
 	}
