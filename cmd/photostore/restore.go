@@ -3,9 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -79,10 +81,22 @@ func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339
 
 type restoreCommand struct {
 	lineageFlags
-	Directory   string   `arg:"" type:"path" help:"The backup, on the host of the first --meta node. All --meta nodes must be running and empty."`
-	Until       pastTime `placeholder:"TIME" help:"Replay a directory of backup --follow only up to this time, such as 2027-01-08T14:05:00Z or 90m for 90 minutes ago."`
-	RecoveryKey string   `type:"existingfile" placeholder:"FILE" help:"The recovery key, if the backup is encrypted."`
-	DryRun      bool     `help:"Build the index in a temporary directory on this host, list the objects without bytes, and change nothing."`
+	Directory            string   `arg:"" optional:"" type:"path" help:"A backup, on the host of the first --meta node. Without it, the data nodes provide everything."`
+	RecoveryKey          string   `type:"existingfile" placeholder:"FILE" help:"The recovery key, if the backup is encrypted."`
+	FormerMembersStopped bool     `help:"State that the members of the lost group that do not answer will stay stopped."`
+	AcceptLoss           bool     `help:"The last resort if the recovery log has a gap: restore only the backup, or the log before the gap. Later changes are lost, and the cluster stays closed."`
+	Until                pastTime `placeholder:"TIME" help:"Replay a directory of backup --follow only up to this time, such as 2027-01-08T14:05:00Z or 90m for 90 minutes ago."`
+	DryRun               bool     `help:"Build the index in a temporary directory on this host, and change nothing."`
+}
+
+func (c *restoreCommand) Validate() error {
+	switch {
+	case c.Directory == "" && (c.RecoveryKey != "" || !c.Until.IsZero()):
+		return errors.New("--recovery-key and --until need the directory of a backup")
+	case !c.Until.IsZero() && !c.AcceptLoss && !c.DryRun:
+		return errors.New("--until takes back acknowledged changes, and needs --accept-loss")
+	}
+	return nil
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -90,28 +104,29 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.DryRun {
-		return c.previewRestore(ctx, recoveryKey)
-	}
 	credentials, err := c.loadCredentials()
 	if err != nil {
 		return err
 	}
 	transport := rpc.NewClient(credentials)
 	defer transport.Close()
-	if err := checkMemberFormats(ctx, transport, c.Meta); err != nil {
-		return err
+	if c.DryRun && c.Directory == "" {
+		return c.rehearseRestore(ctx, transport, credentials)
+	} else if c.DryRun {
+		return c.previewRestore(ctx, recoveryKey)
 	}
 	request := &wire.RestoreRequest{
 		Addresses: c.Meta, Directory: c.Directory, RecoveryKey: wire.SecretText(recoveryKeyText),
+		AcceptsLoss: c.AcceptLoss, AreFormerMembersStopped: c.FormerMembersStopped,
 	}
 	if !c.Until.IsZero() {
 		request.Until = new(c.Until.UnixMicro())
 	}
-	method := wire.MethodRestore.WithOperator(getOperator())
-	response, err := consensus.CallStartingNode(ctx, transport, method, c.Meta[0], request, nodeStartTimeout)
+	response, err := c.callRestore(ctx, transport, request)
 	if err != nil {
 		return err
+	} else if response.IsExact {
+		return c.reportExactRestore(ctx, response)
 	}
 	if response.LogEndedAt != 0 {
 		c.printEarlyEnd(time.UnixMilli(response.LogEndedAt))
@@ -122,6 +137,45 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 	}
 	return c.reportNewLineage(ctx)
+}
+
+// callRestore prints the progress of the first member, which does the work.
+func (c *restoreCommand) callRestore(
+	ctx context.Context, transport *rpc.Client, request *wire.RestoreRequest,
+) (*wire.RestoreResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	printProgress := newProgressPrinter()
+	go wait.Repeat(ctx, progressInterval, func() {
+		state, err := wire.MethodDescribeRestore.Call(ctx, transport, c.Meta[0], &rpc.Empty{})
+		if err == nil && state.Progress != "" {
+			printProgress("%s", state.Progress)
+		}
+	})
+	method := wire.MethodRestore.WithOperator(getOperator())
+	return consensus.CallStartingNode(ctx, transport, method, c.Meta[0], request, nodeStartTimeout)
+}
+
+// reportExactRestore returns once the cluster serves.
+func (c *restoreCommand) reportExactRestore(ctx context.Context, response *wire.RestoreResponse) error {
+	client, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if _, err := waitForDataNodes(ctx, client); err != nil {
+		return fmt.Errorf("the index is restored, but: %w", err)
+	}
+	switch {
+	case c.JSON:
+		return printJSON(map[string]any{"exact": true, "repeated": response.IsRepeated, "log_index": response.LogIndex})
+	case response.IsRepeated:
+		fmt.Println("An earlier restore has created this metadata group, and it serves. Nothing was changed.")
+	default:
+		fmt.Printf("Restored the exact index at log entry %d on %d metadata nodes. "+
+			"It has every acknowledged change, and the cluster serves.\n", response.LogIndex, len(c.Meta))
+	}
+	return nil
 }
 
 func (c *restoreCommand) printEarlyEnd(endedAt time.Time) {

@@ -17,11 +17,13 @@ import (
 	"photostore/internal/base/hugepages"
 	"photostore/internal/base/telemetry"
 	"photostore/internal/base/timerslack"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/data/datanode"
 	"photostore/internal/gateway"
 	"photostore/internal/gateway/requestlog"
+	"photostore/internal/meta/logchain"
 	"photostore/internal/meta/metanode"
 )
 
@@ -110,7 +112,8 @@ func (c *metaCommand) Run(ctx context.Context) error {
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: advertiseAddress,
 			Credentials: node.credentials, CacheBytes: int64(c.CacheSize), ReserveBytes: uint64(c.Reserve),
 			MemoryBytes: int64(c.Memory), SetHeapLimit: debug.SetMemoryLimit, ErasureInterval: c.ErasureInterval,
-			HeldFormat: c.HoldFormat, Logger: node.logger,
+			NewBlobStore: func(client *metaclient.Client) logchain.BlobStore { return newObjectStore(client).writers },
+			HeldFormat:   c.HoldFormat, Logger: node.logger,
 			Metrics: node.telemetry.Registry, SetReadinessCheck: node.telemetry.SetReadinessCheck,
 		})
 	})

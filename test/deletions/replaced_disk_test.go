@@ -11,6 +11,8 @@ import (
 
 func TestErasureCheckNamesAReplacedDiskThatHasLeftTheMap(t *testing.T) {
 	c := startSmallCluster(t)
+	// The disk has the only copy of the recovery log, whose blobs stay in the index for the grace period.
+	c.Run("background", "gc-grace", "2s")
 	before, client := markTime(), c.ConnectMetadata()
 	require.NotContains(t, c.ListErasureHolders(before), "replaced_disk:data-1")
 	c.Kill("data-1")

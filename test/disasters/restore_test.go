@@ -39,7 +39,7 @@ func startRestoredCluster(t *testing.T, change func(*disaster)) *disaster {
 
 	d.Wipe("meta-1")
 	d.Start("meta-1")
-	d.Run("restore", "--open", backup)
+	d.Run("restore", "--accept-loss", "--open", backup)
 	d.inspector = d.NewInspector()
 	for _, name := range newNames {
 		d.WaitForState(name, "up")

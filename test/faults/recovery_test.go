@@ -238,7 +238,7 @@ func (r *recoveryRun) restoreArchive(earliest, latest time.Time, arguments ...st
 		r.wipeDisk(name)
 	}
 	r.cluster.Start(members...)
-	r.cluster.Run(append([]string{"restore", r.archiveDirectory, "--recovery-key", r.recoveryKey}, arguments...)...)
+	r.cluster.Run(append([]string{"restore", "--accept-loss", r.archiveDirectory, "--recovery-key", r.recoveryKey}, arguments...)...)
 	// The restored settings may be those of an episode that had capped repair, which moved blobs need.
 	r.cluster.Run("background", "cap", "0")
 	r.cluster.Run("open", "--key", r.cluster.GetLayout().AccessKeyID)

@@ -45,7 +45,7 @@ func checkArchive(t *testing.T, path string) {
 		cluster.Wipe(name)
 	}
 	cluster.Start(members...)
-	cluster.Run("restore", "--open", filepath.Join(cluster.Dev.Directory, backupDirectory))
+	cluster.Run("restore", "--accept-loss", "--open", filepath.Join(cluster.Dev.Directory, backupDirectory))
 	cluster.WaitUntilSettled()
 	cluster.WaitForReadiness("gateway-1")
 	checkContent(t, cluster)

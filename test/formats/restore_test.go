@@ -18,7 +18,7 @@ func TestBackupFromBeforeTheUpgradeLosesNoSealedUpload(t *testing.T) {
 		cluster.Wipe(name)
 	}
 	cluster.Start(members...)
-	cluster.Run("restore", "--open", filepath.Join(cluster.Dev.Directory, backupDirectory))
+	cluster.Run("restore", "--accept-loss", "--open", filepath.Join(cluster.Dev.Directory, backupDirectory))
 	cluster.WaitForStatus(checkPartitionsHaveAllCopies)
 	cluster.Run("salvage")
 	cluster.OpenBucket("salvaged-"+plainBucket, "gateway-1").RequireObject("sealed", content)

@@ -25,7 +25,7 @@ func TestKnownBugFormerGroupServesNothingAfterAnAbandonedRestore(t *testing.T) {
 		cluster.Kill("meta-1")
 		cluster.Wipe("meta-1")
 		cluster.Start("meta-1")
-		cluster.Run("restore", directory)
+		cluster.Run("restore", "--accept-loss", directory)
 	}
 	dataNodes := cluster.ListNames(harness.RoleData)
 	cluster.Kill(dataNodes...)

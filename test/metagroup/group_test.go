@@ -183,14 +183,14 @@ func TestBackupAndRestore(t *testing.T) {
 	load.StopAndVerify()
 	bucket.PutRandomObject("newer", 1000)
 	require.Contains(t, cluster.TryRun("backup", backup).Stderr, "is not empty")
-	require.Contains(t, cluster.TryRun("restore", "--open", backup).Stderr, "need empty nodes")
+	require.Contains(t, cluster.TryRun("restore", "--accept-loss", "--open", backup).Stderr, "need empty nodes")
 
 	names := cluster.ListNames(harness.RoleMeta)
 	for _, name := range names {
 		cluster.Wipe(name)
 	}
 	cluster.Start(names...)
-	cluster.Run("restore", "--open", backup)
+	cluster.Run("restore", "--accept-loss", "--open", backup)
 	require.False(t, cluster.GetStatus().Settings.CollectionEnabled)
 
 	cluster.WaitForReadiness("gateway-1")

@@ -24,7 +24,7 @@ func restoreWithoutMajority(t *testing.T) (*harness.Cluster, *harness.Bucket) {
 	cluster.Kill("meta-3")
 	cluster.Wipe("meta-3")
 	cluster.Start("meta-3")
-	cluster.Run("restore", "--open", "--meta", survivor, directory)
+	cluster.Run("restore", "--accept-loss", "--open", "--meta", survivor, directory)
 	harness.WaitUntil(t, func() error { return bucket.DeleteObject(t.Context(), "deleted") })
 	cluster.Kill("gateway-1")
 	return cluster, bucket
@@ -84,7 +84,7 @@ func TestRestoreOnARemovedMemberLeavesTheGroupServing(t *testing.T) {
 	cluster.Kill("meta-1", "meta-2", "meta-4", "meta-5")
 	cluster.Wipe("meta-4")
 	cluster.Start("meta-4")
-	cluster.Run("restore", "--open", "--meta", cluster.GetNode("meta-4").Address, directory)
+	cluster.Run("restore", "--accept-loss", "--open", "--meta", cluster.GetNode("meta-4").Address, directory)
 	cluster.Start("meta-3")
 	waitUntilSuperseded(t, cluster, "meta-3")
 
@@ -111,7 +111,7 @@ func TestFormerDirectoriesServeAfterARestoreThatWasNeverOpened(t *testing.T) {
 		cluster.Wipe(name)
 	}
 	cluster.Start(members...)
-	cluster.Run("restore", directory)
+	cluster.Run("restore", "--accept-loss", directory)
 	for _, name := range members {
 		cluster.Kill(name)
 		cluster.RollBackDisk(name, snapshots[name])
@@ -135,7 +135,7 @@ func TestRestoreWithAnAdmittedKeyFencesTheFormerMembers(t *testing.T) {
 	cluster.Kill("meta-3")
 	cluster.Wipe("meta-3")
 	cluster.Start("meta-3")
-	cluster.Run("restore", "--meta", survivor, directory)
+	cluster.Run("restore", "--accept-loss", "--meta", survivor, directory)
 	cluster.Run("open", "--meta", survivor, "--key", cluster.GetLayout().AccessKeyID)
 	cluster.Resume("meta-1", "meta-2")
 	waitUntilSuperseded(t, cluster, "meta-1", "meta-2")

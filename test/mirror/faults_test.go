@@ -127,7 +127,7 @@ func TestRestoreOfTheSourceDestroysNothingWithoutTheOperator(t *testing.T) {
 		s.requireConvergence("photos")
 		s.source.Wipe("meta-1")
 		s.source.Start("meta-1")
-		s.source.Run("restore", "--open", backup)
+		s.source.Run("restore", "--accept-loss", "--open", backup)
 		s.source.WaitUntilSettled()
 
 		s.requireHeldChanges(`"replace","bucket":"photos","key":"edited"`, `"delete","bucket":"photos","key":"added"`)

@@ -176,7 +176,7 @@ func TestEveryAdminActionIsLogged(t *testing.T) {
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
 	cluster.Run("backup", backupDirectory)
 	cluster.TryRun("member", "add", cluster.GetNode("meta-1").Address)
-	cluster.TryRun("restore", backupDirectory)
+	cluster.TryRun("restore", "--accept-loss", backupDirectory)
 
 	log := cluster.ReadLog("meta-1")
 	for _, pattern := range []string{

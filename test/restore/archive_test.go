@@ -61,7 +61,7 @@ func (c *archivedCluster) wipeMetadata() {
 }
 
 func (c *archivedCluster) restoreArchive(arguments ...string) string {
-	return c.Run(append([]string{"restore", c.directory, "--recovery-key", c.recoveryKey}, arguments...)...)
+	return c.Run(append([]string{"restore", "--accept-loss", c.directory, "--recovery-key", c.recoveryKey}, arguments...)...)
 }
 
 func (c *archivedCluster) listKeys(prefix string) map[string]bool {
@@ -218,7 +218,7 @@ func TestRestoreUntilATimeBeforeAMistake(t *testing.T) {
 	const expectedLoss = "no bytes: photos/collected, version null\n1 of the 4 versions"
 	require.Contains(t, c.restoreArchive(until, "--dry-run"), expectedLoss)
 	c.wipeMetadata()
-	require.Contains(t, c.TryRun("restore", c.directory).Stderr, "pass --recovery-key")
+	require.Contains(t, c.TryRun("restore", "--accept-loss", c.directory).Stderr, "pass --recovery-key")
 	require.Regexp(t, "(?s)^"+expectedLoss+".*finish-restore", c.restoreArchive(until))
 	require.NotContains(t, c.ReadLog("meta-1"), "AGE-SECRET-KEY")
 	require.Contains(t, c.Run("finish-restore"), "photostore open")

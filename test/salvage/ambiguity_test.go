@@ -49,7 +49,7 @@ func TestRestoreNamesAKeyWithConcurrentUploadsAndKeepsBoth(t *testing.T) {
 	require.Equal(t, http.StatusOK, response.StatusCode)
 
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	result := c.TryRun("finish-restore")
 	require.Zero(t, result.ExitCode, result.Stderr)
 	require.Contains(t, result.Stderr, "concurrent\tphotos/photo\n")

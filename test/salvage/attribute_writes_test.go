@@ -69,7 +69,7 @@ func TestRollbackKeepsAnObjectThatWasLaterCopiedOntoItself(t *testing.T) {
 	}
 	harness.WaitUntil(t, func() error { return c.checkCopyCount(int64(len(objects))) })
 	c.wipeMembers()
-	c.Run("restore", "--until", until, archive)
+	c.Run("restore", "--accept-loss", "--until", until, archive)
 	c.Run("finish-restore")
 	c.Run("open")
 	c.WaitForReadiness("gateway-1")

@@ -43,7 +43,7 @@ func BenchmarkRestoreDrill(b *testing.B) {
 		c.Wipe(name)
 	}
 	c.Start(members...)
-	c.Run("restore", "--open", backup)
+	c.Run("restore", "--accept-loss", "--open", backup)
 	c.WaitForReadiness(c.ListNames(harness.RoleGateway, harness.RoleData)...)
 	load = c.StartLoad(harness.LoadOptions{Rate: loadRate, Sizes: "4KB", Retries: 3})
 

@@ -66,7 +66,7 @@ func (c *testCluster) wipeMembers() {
 
 func (c *testCluster) restoreBackup(directory string) {
 	c.wipeMembers()
-	c.Run("restore", "--open", directory)
+	c.Run("restore", "--accept-loss", "--open", directory)
 	c.WaitUntilSettled()
 	c.WaitForReadiness("gateway-1")
 }
@@ -74,7 +74,7 @@ func (c *testCluster) restoreBackup(directory string) {
 // runDrill loses the index, and runs the three commands of a restore.
 func (c *testCluster) runDrill(backup string) {
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	c.Run("finish-restore")
 	c.Run("open")
 	c.WaitForReadiness("gateway-1")

@@ -88,7 +88,7 @@ func TestRestoreDrillKeepsEditsAndRepublishesNothing(t *testing.T) {
 	require.Equal(t, "PreconditionFailed", harness.GetErrorCode(err))
 
 	c.wipeMembers()
-	require.Contains(t, c.Run("restore", backup), "photostore finish-restore")
+	require.Contains(t, c.Run("restore", "--accept-loss", backup), "photostore finish-restore")
 	c.WaitForReadiness("gateway-1")
 	require.Equal(t, http.StatusServiceUnavailable, c.getSignedStatus(photos, "guarded"))
 	require.Equal(t, http.StatusServiceUnavailable, c.getAnonymousStatus("photos/guarded"))
@@ -218,7 +218,7 @@ func TestDroppedObjectsReturnWithTheDisksThatTheBackupDidNotKnow(t *testing.T) {
 		c.Wipe(name)
 	}
 	c.wipeMembers()
-	c.Run("restore", "--open", backup)
+	c.Run("restore", "--accept-loss", "--open", backup)
 	c.Start(oldNames...)
 	c.WaitForReadiness(oldNames...)
 	require.Contains(t, c.Run("finish-restore"), "Dropped 10 versions")
@@ -238,7 +238,7 @@ func TestSecondRestoreOfOneBackupReturnsEachUploadOnce(t *testing.T) {
 	c.putText(versioned, "photo", "second", "")
 	for range 2 {
 		c.wipeMembers()
-		c.Run("restore", backup)
+		c.Run("restore", "--accept-loss", backup)
 		c.Run("finish-restore")
 	}
 	c.Run("open")
@@ -255,7 +255,7 @@ func TestEveryAcknowledgedUploadReturnsThroughFaultsInTheDrill(t *testing.T) {
 	load.WaitForRequests(500)
 	c.wipeMembers()
 	load.Stop()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 
 	client := c.ConnectMetadata()
 	interrupted := c.NewCommand(harness.GetBinary(t), "finish-restore", "--concurrency=1", "--work-dir", t.TempDir())
@@ -293,7 +293,7 @@ func TestFailedAttemptDoesNotBringBackAnObjectThatTheBackupHasDeleted(t *testing
 	require.NoError(t, c.photos.DeleteObject(t.Context(), "photo"))
 	backup := c.takeBackup()
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	c.Run("finish-restore")
 	c.Run("open")
 	require.Equal(t, http.StatusNotFound, c.getSignedStatus(c.photos, "photo"))

@@ -32,7 +32,7 @@ func TestRestoreDropsNothingWhileUnreachableAndReplacedDisksMayHoldEveryCopy(t *
 	c.KillAll()
 	c.Wipe("data-1")
 	c.wipeMembers()
-	c.Run("restore", "--open", backup)
+	c.Run("restore", "--accept-loss", "--open", backup)
 	c.Start("data-1")
 	c.WaitForReadiness("data-1")
 
@@ -65,7 +65,7 @@ func TestDiskThatMissedTheSearchForLostVersionsKeepsItsBlobs(t *testing.T) {
 	c.deleteAndCollectOnlyObject("deleted")
 	c.photos.PutRandomObject("new", 100)
 	c.wipeMembers()
-	c.Run("restore", "--open", backup)
+	c.Run("restore", "--accept-loss", "--open", backup)
 
 	// The command blocks at the report of its salvage, because its standard output is a full pipe.
 	reader, writer, err := os.Pipe()
@@ -124,7 +124,7 @@ func TestReportListsEveryObjectAfterAnInterruption(t *testing.T) {
 	c.deleteAndCollectOnlyObject("deleted")
 	c.photos.PutRandomObject("new", 100)
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 
 	require.Contains(t, c.TryRun("finish-restore", "--report=/dev/full").Stderr, "no space left")
 	require.Equal(t, "copied\tphotos/new\n", c.Run("copy-back", "--dry-run"))

@@ -108,7 +108,7 @@ func TestDownNodeIsNotCalledSafeToSwitchOffBeforeItIsSearched(t *testing.T) {
 	c.photos.PutRandomObjects("photo", 20, 100)
 	c.Kill("data-4")
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	c.WaitForState("data-4", "down")
 	result := c.TryRun("node", "retire", "--wait", "data-4")
 	require.Contains(t, result.Stderr, "no salvage has searched it")

@@ -45,7 +45,7 @@ func TestNodesThatRetiredBeforeTheBackupExplainNoMissingCopy(t *testing.T) {
 	require.NoError(t, c.photos.DeleteObject(t.Context(), "photo"))
 	c.WaitForCollection("data-2", "data-3")
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	c.Start("data-1")
 	c.WaitForReadiness("data-1")
 	c.Run("finish-restore")

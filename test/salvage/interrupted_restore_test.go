@@ -20,7 +20,7 @@ func TestRestoreOfAnUnfinishedRestoreCopiesItsUploadsBack(t *testing.T) {
 	c.putText(c.photos, "new", "expected", "")
 	c.WaitForGracePeriods(1)
 	c.wipeMembers()
-	expectedLine := stateLinePattern.FindString(c.Run("restore", backup))
+	expectedLine := stateLinePattern.FindString(c.Run("restore", "--accept-loss", backup))
 	require.NotEmpty(t, expectedLine)
 	for _, runsSalvage := range []bool{false, true} {
 		if runsSalvage {
@@ -29,7 +29,7 @@ func TestRestoreOfAnUnfinishedRestoreCopiesItsUploadsBack(t *testing.T) {
 		}
 		backup = c.takeBackup()
 		c.wipeMembers()
-		require.Contains(t, c.Run("restore", backup), expectedLine)
+		require.Contains(t, c.Run("restore", "--accept-loss", backup), expectedLine)
 	}
 	c.Run("finish-restore")
 	c.Run("open")
@@ -70,7 +70,7 @@ func TestRestoreOfAnUnfinishedRollbackCopiesNothingBack(t *testing.T) {
 	until := time.Now().Format(time.RFC3339Nano)
 	c.putText(c.photos, "photo", "mistake", "")
 	c.wipeMembers()
-	c.Run("restore", "--until", until, archive)
+	c.Run("restore", "--accept-loss", "--until", until, archive)
 
 	c.runDrill(c.takeBackup())
 	c.photos.RequireObject("photo", []byte("expected"))
@@ -84,7 +84,7 @@ func TestErasureCheckCountsFromTheEndOfARestore(t *testing.T) {
 	c.putText(versioned, "photo", "redacted", "")
 	before := time.Now().Add(time.Millisecond)
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	c.Run("finish-restore")
 	require.Contains(t, c.ListErasureHolders(before), "restore:")
 	c.Run("open")
@@ -116,7 +116,7 @@ func TestResolutionOfAnUnfinishedRollbackCopiesNothingBack(t *testing.T) {
 	until := time.Now().Format(time.RFC3339Nano)
 	c.putText(c.photos, "photo", "mistake", "")
 	c.wipeMembers()
-	c.Run("restore", "--open", "--until", until, archive)
+	c.Run("restore", "--accept-loss", "--open", "--until", until, archive)
 	c.resolveForkAfter(func() { c.putText(c.photos, "unrelated", "discarded", "") })
 
 	c.Run("finish-restore")
@@ -143,7 +143,7 @@ func TestContinuedRestoreReturnsAnUploadWithTheContentOfAnEarlierVersion(t *test
 	c.putText(versioned, "photo", "edited", "")
 	c.putText(versioned, "photo", "original", "")
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	c.WaitUntilSettled()
 	backup = c.takeBackup()
 	c.Run("finish-restore")
@@ -162,7 +162,7 @@ func TestBackupBetweenSalvageAndCopyBackReturnsAReencryptedUploadOnce(t *testing
 	backup := c.takeBackup()
 	c.putText(versioned, "photo", "expected", "")
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	c.WaitUntilSettled()
 	c.Run("salvage")
 	backup = c.takeBackup()

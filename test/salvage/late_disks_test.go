@@ -77,7 +77,7 @@ func TestDroppedObjectKeepsTheBlobsThatTheEarlyDisksHold(t *testing.T) {
 	require.True(t, slices.ContainsFunc(slices.Collect(maps.Keys(objects)), c.isSplit))
 	c.Kill("data-2")
 	c.wipeMembers()
-	c.Run("restore", "--open", backup)
+	c.Run("restore", "--accept-loss", "--open", backup)
 	c.Run("finish-restore")
 	c.WaitForCollection("data-1")
 
@@ -96,7 +96,7 @@ func TestLateDiskReturnsTheReencryptionOfADroppedCopy(t *testing.T) {
 			firstBackup := c.takeBackup()
 			objects := c.photos.PutRandomObjects("photo", 30, 100)
 			c.wipeMembers()
-			c.Run("restore", firstBackup)
+			c.Run("restore", "--accept-loss", firstBackup)
 			c.WaitUntilSettled()
 			c.runSalvage(0)
 			secondBackup := c.takeBackup()
@@ -112,7 +112,7 @@ func TestLateDiskReturnsTheReencryptionOfADroppedCopy(t *testing.T) {
 			harness.WaitUntil(t, func() error { return c.checkCopyCount(30) })
 			c.Kill("data-2")
 			c.wipeMembers()
-			c.Run("restore", secondBackup)
+			c.Run("restore", "--accept-loss", secondBackup)
 			c.Run("finish-restore")
 
 			c.startLateDisks("data-2")

@@ -28,7 +28,7 @@ func TestRestoreDoesNotListARepairableObjectAsWithoutBytes(t *testing.T) {
 	// The copy has one blob, so the two parts have then been collected.
 	harness.WaitUntil(t, func() error { return c.checkCopyCount(1) })
 	c.wipeMembers()
-	output := c.Run("restore", "--until", until, archive)
+	output := c.Run("restore", "--accept-loss", "--until", until, archive)
 	c.Run("finish-restore")
 	c.Run("open")
 	c.WaitForReadiness("gateway-1")
@@ -58,7 +58,7 @@ func TestRestoreListsExactlyTheObjectsThatFinishRestoreDrops(t *testing.T) {
 	// No index has the new data key now.
 	require.Regexp(t, "unknown: photos/video1, .*data key .*\n0 of the 3 .*\n3 other versions may have lost",
 		c.Run("restore", "--dry-run", until, archive))
-	require.Regexp(t, expected, c.Run("restore", until, archive))
+	require.Regexp(t, expected, c.Run("restore", "--accept-loss", until, archive))
 	require.Contains(t, c.Run("finish-restore"), "Dropped 1 versions")
 	c.Run("open")
 	c.WaitForReadiness("gateway-1")

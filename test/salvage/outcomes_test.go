@@ -87,7 +87,7 @@ func TestCompletionThatTheRestoredIndexRefusesIsNotCopiedBack(t *testing.T) {
 	c.WaitForGracePeriods(2)
 	harness.WaitUntil(t, func() error { return c.checkCopyCount(3 * 2) })
 	c.wipeMembers()
-	c.Run("restore", "--open", backup)
+	c.Run("restore", "--accept-loss", "--open", backup)
 	c.WaitForReadiness(c.listAllNames()...)
 	_, err = c.photos.Client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
 		Bucket: &c.photos.Name, Key: &upload.key, UploadId: upload.id,
@@ -147,7 +147,7 @@ func TestLateDiskLeavesEachKeyWithItsNewestUpload(t *testing.T) {
 	newest := c.photos.PutRandomObjects("photo", 40, 1000)
 	c.Kill("data-2")
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	c.WaitForState("data-2", "down")
 	c.runSalvage(1)
 	c.Run("copy-back")
@@ -214,7 +214,7 @@ func TestConcurrentRunsReturnEachUploadOnce(t *testing.T) {
 	backup := c.takeBackup()
 	objects := versioned.PutRandomObjects("photo", 100, 100)
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	c.WaitUntilSettled()
 	results := make(chan harness.CommandResult)
 	for run := range 3 {

@@ -33,7 +33,7 @@ func TestKnownBugRestoreCommitsTheUploadsOfAKeySerially(t *testing.T) {
 		c.putText(c.photos, "feed", fmt.Sprint(number), "")
 	}
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	client := c.ConnectMetadata()
 	before, err := client.RefreshState(t.Context())
 	require.NoError(t, err)

@@ -72,7 +72,7 @@ func TestReencryptionChangesNothingThatClientsSeeAndSurvivesARestore(t *testing.
 
 	// The backup names only the former blobs, which have been collected.
 	c.wipeMembers()
-	c.Run("restore", "--open", backup)
+	c.Run("restore", "--accept-loss", "--open", backup)
 	require.Contains(t, c.Run("finish-restore"), "Dropped 0 versions")
 	require.Equal(t, expected, describeBuckets())
 }

@@ -53,7 +53,7 @@ func TestReencryptedUploadDoesNotReturnAgainFromALateDisk(t *testing.T) {
 	lateNode := c.reencryptUntilBlobMoves()
 	c.Kill(lateNode)
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	c.WaitForState(lateNode, "down")
 	c.runSalvage(1)
 	c.Run("copy-back")
@@ -79,7 +79,7 @@ func TestReencryptionOfACollectedCopyKeepsTheOrderOfItsUpload(t *testing.T) {
 	}
 	c.Kill("data-2")
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	c.WaitForState("data-2", "down")
 	require.EqualValues(t, 1, c.runSalvage(1).WrittenCount)
 	c.Start("data-2")
@@ -124,7 +124,7 @@ func TestSecondRestoreReturnsAnUploadOnceIfTheFirstMissedItsReencryption(t *test
 	harness.WaitUntil(t, func() error { return c.checkCopyCount(int64(len(listVersionKeys(t, versioned)))) })
 
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	c.Start("data-2")
 	c.WaitForReadiness("data-2")
 	c.Run("finish-restore")
@@ -181,7 +181,7 @@ func TestThirdRestoreReturnsAnUploadOnceIfOnlyItsOriginJoinsItsCopies(t *testing
 	c.WaitForCollection("data-1")
 	harness.WaitUntil(t, func() error { return c.checkCopyCount(1) })
 	c.wipeMembers()
-	c.Run("restore", secondBackup)
+	c.Run("restore", "--accept-loss", secondBackup)
 	c.Run("background", "gc-grace", "15m")
 	c.Run("finish-restore")
 

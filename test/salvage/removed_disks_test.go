@@ -15,7 +15,7 @@ func TestUploadsReturnAfterAllButOneOfTheirDisksWereReplaced(t *testing.T) {
 	c.Wipe("data-2")
 	c.Start("data-1", "data-2")
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	c.WaitForReadiness("data-1", "data-2")
 	c.WaitUntilSettled()
 	c.WaitForGracePeriods(1)

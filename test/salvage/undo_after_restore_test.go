@@ -44,7 +44,7 @@ func TestUndoKeepsADeleteThatWasRepeatedAfterARestore(t *testing.T) {
 		require.Contains(t, output, "unknown\tversioned/private\n")
 	}
 	c.wipeMembers()
-	c.Run("restore", backup)
+	c.Run("restore", "--accept-loss", backup)
 	c.Run("finish-restore")
 	c.Run("open", "--key", c.GetLayout().AccessKeyID)
 	restoredAt := markUndoTime()

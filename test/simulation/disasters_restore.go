@@ -114,7 +114,7 @@ func (s *simulation) restoreBackup(backup snapshot) {
 	requireSuccess(err, "stage the backup")
 	record, err := first.core.BeginBootstrap(reports[1:], backup.record.Applied)
 	requireSuccess(err, "begin the restore")
-	requireSuccess(first.storage.RestoreGroup(record, model.RestoreBackup, nil), "restore the group")
+	requireSuccess(first.storage.RestoreGroup(record, model.RestoreBackup), "restore the group")
 	first.logGrewAt = first.readMonotonicClock()
 	first.core.CompleteBootstrap(record)
 	s.waitUntil(s.checkMembers)

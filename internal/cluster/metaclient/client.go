@@ -139,3 +139,6 @@ func (c *Client) Close() {
 
 // GetTransport returns the client's connection pool, for calls to particular nodes.
 func (c *Client) GetTransport() *rpc.Client { return c.transport }
+
+// ListAddresses returns the metadata nodes that the client knows. The caller must not modify them.
+func (c *Client) ListAddresses() []string { return c.router.getAddresses() }

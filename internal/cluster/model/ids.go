@@ -70,6 +70,19 @@ func FirstBlobID(generation Generation) BlobID {
 	return id
 }
 
+// recoveryMark replaces four random bytes in the ID of a blob of the recovery log. Only statistics, caches and the
+// schedule of checkpoints read it, so an object's blob that has it by chance comes to no harm.
+const recoveryMark = "\xb1LOG"
+
+// MarkForRecoveryLog returns an ID of the same generation and partition for which IsOfRecoveryLog is true.
+func (id BlobID) MarkForRecoveryLog() BlobID {
+	copy(id[8:], recoveryMark)
+	return id
+}
+
+// IsOfRecoveryLog reports whether the blob belongs to a segment or checkpoint.
+func (id BlobID) IsOfRecoveryLog() bool { return string(id[8:12]) == recoveryMark }
+
 // GetGeneration returns the write generation in which the ID was drawn.
 func (id BlobID) GetGeneration() Generation { return Generation(binary.BigEndian.Uint32(id[:])) }
 

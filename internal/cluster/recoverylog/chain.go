@@ -71,8 +71,3 @@ type Release struct {
 func (c *Chain) Reaches(checkpoint CheckpointRef) bool {
 	return checkpoint.ID != 0 && checkpoint.Applied.Index >= c.Start.Index
 }
-
-// LeadsToCheckpoint reports whether a restore succeeds from a frame that names segment, one of the last two.
-func (c *Chain) LeadsToCheckpoint(segment SegmentRef) bool {
-	return c.RecoverableFrom != 0 && segment.Last.Index >= c.RecoverableFrom
-}

@@ -34,6 +34,11 @@ type Status struct {
 	// CopiedBytes is the total that backfill has copied.
 	CopiedBytes int64 `json:"copied_bytes"`
 
+	// IsRecoverable means that `photostore restore` would rebuild the exact index from the data nodes.
+	IsRecoverable bool `json:"recoverable"`
+	// HasRecoveryGap means that it no longer would, because the recovery log has lost entries.
+	HasRecoveryGap bool `json:"recovery_gap"`
+
 	// IsLeaderNew means that gateways may not have found the leader yet.
 	IsLeaderNew bool `json:"leader_is_new"`
 
@@ -212,6 +217,8 @@ type DataNodeStatus struct {
 	VnodeCount int    `json:"vnodes"`
 	BlobCount  int64  `json:"blobs"`
 	BlobBytes  int64  `json:"bytes"`
+	// RecoveryBytes are the segments and checkpoints of the recovery log, which BlobCount and BlobBytes leave out.
+	RecoveryBytes int64 `json:"recovery_bytes"`
 
 	// Release is empty unless the node reports to the leader.
 	Release string `json:"release"`

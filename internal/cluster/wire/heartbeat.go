@@ -49,6 +49,9 @@ type NodeReport struct {
 	BlobBytes     int64 `cbor:"2,keyasint,omitempty"`
 	CapacityBytes int64 `cbor:"3,keyasint,omitempty"`
 	FreeBytes     int64 `cbor:"4,keyasint,omitempty"`
+	// RecoveryBlobCount and RecoveryBytes are the part of BlobCount and BlobBytes that belongs to the recovery log.
+	RecoveryBlobCount int64 `cbor:"540,keyasint,omitempty"`
+	RecoveryBytes     int64 `cbor:"541,keyasint,omitempty"`
 	// CopiedBytes is what backfill has copied to this disk in total.
 	CopiedBytes int64 `cbor:"5,keyasint,omitempty"`
 

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -45,8 +46,6 @@ var (
 	MethodTransferLeadership = rpc.Method[string, rpc.Empty]{Name: "raft.member.transfer"}
 	// MethodRequestChecksum returns the index at which every member computes its state checksum.
 	MethodRequestChecksum = rpc.Method[rpc.Empty, model.LogIndex]{Name: "raft.checksum"}
-	// MethodRestore creates a group from a backup. It is sent to one of the empty metadata nodes.
-	MethodRestore = rpc.Method[RestoreRequest, RestoreResponse]{Name: "raft.restore"}
 	// MethodCheckResolution fails unless the receiver's state is intact and MethodResolveFork can use it.
 	MethodCheckResolution = rpc.Method[rpc.Empty, rpc.Empty]{Name: "raft.resolve.check"}
 	// MethodDiscardState makes a member without a leader an empty node.
@@ -134,8 +133,16 @@ type MemberReport struct {
 	// Cluster and Lineage are those of the node's index. They are zero if Group is, and before release 0.4.0.
 	Cluster model.ClusterID `cbor:"151,keyasint,omitempty"`
 	Lineage model.Lineage   `cbor:"152,keyasint,omitempty"`
+	// IsRestored means that an exact restore has created the group.
+	IsRestored bool `cbor:"540,keyasint,omitempty"`
 	// IsClosed means that this index is closed and admits no access key.
 	IsClosed bool `cbor:"153,keyasint,omitempty"`
+}
+
+// CanVote reports whether the node may be part of a majority of its group.
+func (r *MemberReport) CanVote() bool {
+	return !r.Fence.IsSet() &&
+		slices.ContainsFunc(r.Members, func(member model.Member) bool { return member.ID == r.ID && !member.IsLearner })
 }
 
 // Supersedes reports whether the node's group has replaced group, which holds lineage of cluster.
@@ -235,24 +242,3 @@ type ReadCheckpointRequest struct {
 	Offset int64        `cbor:"3,keyasint"`
 	Length int          `cbor:"4,keyasint"`
 }
-
-// RestoreRequest names the members of the new group, and the backup on the receiver's host.
-type RestoreRequest struct {
-	Addresses []string `cbor:"1,keyasint"`
-	Directory string   `cbor:"2,keyasint"`
-	// Until, unless nil, ends the replay of an archive. It is in microseconds since the Unix epoch.
-	Until       *int64     `cbor:"45,keyasint"`
-	RecoveryKey SecretText `cbor:"46,keyasint,omitempty"`
-}
-
-// RestoreResponse describes a completed restore.
-type RestoreResponse struct {
-	// LogEndedAt is when the archived log ends, in milliseconds since the Unix epoch. It is zero unless the
-	// request has Until and the log has no entry after that time.
-	LogEndedAt int64 `cbor:"1,keyasint,omitempty"`
-}
-
-// SecretText is a string that does not appear in logs.
-type SecretText string
-
-func (SecretText) String() string { return "(hidden)" }

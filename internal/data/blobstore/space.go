@@ -52,6 +52,8 @@ type spaceState struct {
 type Usage struct {
 	// Blobs and Bytes count the stored blobs, CorruptBlobs included.
 	Blobs, Bytes, CorruptBlobs int64
+	// RecoveryBlobs and RecoveryBytes are the part of those that belongs to the recovery log.
+	RecoveryBlobs, RecoveryBytes int64
 	// FileBytes is the space that the segments take, of which GarbageBytes holds no stored blob.
 	FileBytes, GarbageBytes int64
 	// RecordBytes is the size of the stored blobs' records, without their padding.
@@ -71,6 +73,8 @@ func (s *Store) GetUsage() Usage {
 	return Usage{
 		Blobs:          s.catalog.Total.Count,
 		Bytes:          s.catalog.Total.Bytes,
+		RecoveryBlobs:  s.catalog.RecoveryLog.Count,
+		RecoveryBytes:  s.catalog.RecoveryLog.Bytes,
 		CorruptBlobs:   int64(s.catalog.CorruptCount),
 		FileBytes:      s.catalog.AllocatedBytes,
 		GarbageBytes:   s.catalog.GetGarbageBytes(),

@@ -127,6 +127,8 @@ type Catalog struct {
 	CorruptCount              int
 	AllocatedBytes, LiveBytes int64
 	PaddingBytes              int64
+	// RecoveryLog is the part of Total that belongs to the recovery log.
+	RecoveryLog model.Digest
 	// ChangedSegments holds the segments that lost a record since CompactStep last found no work
 	// in them, so an idle store examines none.
 	ChangedSegments map[segment.Number]*Segment
@@ -172,6 +174,9 @@ func (c *Catalog) ContainsRecord(e segment.Entry) bool {
 func (c *Catalog) updateCounters(p *partition, e segment.Entry, sign int) {
 	e.UpdateDigest(&p.digest, sign)
 	e.UpdateDigest(&c.Total, sign)
+	if e.ID.IsOfRecoveryLog() {
+		e.UpdateDigest(&c.RecoveryLog, sign)
+	}
 	recordBytes := int64(sign * e.GetRecordSize())
 	c.LiveBytes += recordBytes
 	s := c.Segments[e.Segment]

@@ -87,6 +87,8 @@ type node struct {
 	flash       *flashcache.Cache
 	formerFlash formerFlash
 	membership  *Membership
+	// heartbeatAnsweredAt is nil until a leader has answered.
+	heartbeatAnsweredAt atomic.Pointer[time.Time]
 	// heartbeatError is the outcome of the last heartbeat.
 	heartbeatError  atomic.Pointer[error]
 	queuedReadCount atomic.Int32
@@ -199,6 +201,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodReportSalvage.Handle(server, n.handleReportSalvage)
 	wire.MethodEraseGarbage.Handle(server, n.handleEraseGarbage)
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)
+	wire.MethodReadDataKeys.Handle(server, n.handleReadDataKeys)
 	wire.MethodGetStartID.Handle(server, n.handleGetStartID)
 	wire.RegisterClockHandler(server)
 	n.registerWitnessHandler(server)
@@ -214,7 +217,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	var background sync.WaitGroup
 	for _, run := range []func(context.Context){
 		n.sendHeartbeats, n.sampleRequests, n.checkDisk, n.reconciler.Run, n.maintainer.Run, n.keys.run,
-		n.eraseFormerFlash, n.checkAddress, n.tail.run,
+		n.eraseFormerFlash, n.checkAddress, n.announceDisk, n.tail.run,
 	} {
 		background.Go(func() { run(ctx) })
 	}

@@ -35,6 +35,7 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 		sentAt := time.Now()
 		reply, err := metaclient.CallLeader(ctx, n.meta, wire.MethodHeartbeat, request)
 		if err == nil {
+			n.heartbeatAnsweredAt.Store(new(time.Now()))
 			n.load.recordRoundTrip(min(time.Since(sentAt), maxRoundTripSample))
 			if err = n.membership.ApplyReply(reply); err == nil {
 				n.tail.release.Store(reply.TailRelease)

@@ -73,6 +73,7 @@ func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 	state := m.config.States.GetState()
 	report := wire.NodeReport{
 		BlobCount: usage.Blobs, BlobBytes: usage.Bytes,
+		RecoveryBlobCount: usage.RecoveryBlobs, RecoveryBytes: usage.RecoveryBytes,
 		CapacityBytes: usage.CapacityBytes, FreeBytes: usage.AvailableBytes,
 		CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount, Blockers: progress.Blockers,
 		BlockedCount: progress.BlockedCount, IsFull: usage.Full, Release: model.Release,

@@ -52,10 +52,10 @@ func newMetrics(registerer prometheus.Registerer, store *blobstore.Store, queue 
 			return float64(getValue(store.GetUsage()))
 		})
 	}
-	addGauge("photostore_data_blobs", "Stored blobs.",
-		func(usage blobstore.Usage) int64 { return usage.Blobs })
-	addGauge("photostore_data_blob_bytes", "Size of the stored blobs.",
-		func(usage blobstore.Usage) int64 { return usage.Bytes })
+	addGauge("photostore_data_blobs", "Stored blobs of objects.",
+		func(usage blobstore.Usage) int64 { return usage.Blobs - usage.RecoveryBlobs })
+	addGauge("photostore_data_blob_bytes", "Size of the stored blobs of objects.",
+		func(usage blobstore.Usage) int64 { return usage.Bytes - usage.RecoveryBytes })
 	addGauge("photostore_data_corrupt_blobs", "Stored blobs that failed a verification and are not repaired yet.",
 		func(usage blobstore.Usage) int64 { return usage.CorruptBlobs })
 	addGauge("photostore_data_garbage_bytes", "Space that compaction can reclaim.",

@@ -124,13 +124,16 @@ func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
 		remaining = slices.DeleteFunc(remaining, func(p *pull) bool {
 			if p.isStored {
 				copiedBytes += int64(p.ref.Size)
+			}
+			// Like the node's blobs and bytes in the status, these counts leave out the recovery log.
+			if p.isStored && !p.ref.ID.IsOfRecoveryLog() {
+				r.checkpoint.CopiedBytes += int64(p.ref.Size)
+				r.metrics.copiedBytes.Add(float64(p.ref.Size))
 				r.metrics.copiedBlobs.Inc()
 			}
 			return p.isStored
 		})
 	}
-	r.checkpoint.CopiedBytes += copiedBytes
-	r.metrics.copiedBytes.Add(float64(copiedBytes))
 	return copiedBytes
 }
 

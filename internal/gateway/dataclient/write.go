@@ -9,6 +9,7 @@ import (
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/hedge"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/gateway/admission"
@@ -67,6 +68,7 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 		data:    data,
 		plan:    c.PlanWrite(c.getTime(), blob),
 	}
+	write.plan.isForRecoveryLog = label.Bucket == recoverylog.BlobBucket
 	write.plan.sibling = label.Sibling
 	// A small payload shares its TLS record and its system call with others, which saves more.
 	if isSealed := len(label.Descriptor) > 0; isSealed && data.Len() >= wire.BulkPayloadSize {

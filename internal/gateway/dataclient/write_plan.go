@@ -48,9 +48,10 @@ const (
 // is late, C becomes suspect for all writes, and attempt 2 goes to A, D and E. It wins at 20 ms. The
 // call to C stays pending, and C stays suspect, until C answers or its connection is closed.
 type WritePlan struct {
-	selector  *NodeSelector
-	blob      model.BlobRef
-	startedAt time.Duration
+	selector         *NodeSelector
+	blob             model.BlobRef
+	startedAt        time.Duration
+	isForRecoveryLog bool
 	// sibling is Label.Sibling until the first attempt.
 	sibling *model.BlobID
 
@@ -236,6 +237,9 @@ func (p *WritePlan) addAttempt(
 	}
 	id := model.NewBlobID(generation, partition.ID, placementMap.GetPartitionCount(), entropy)
 	attempt.stored.Ref.ID = p.selector.run.addBlob(placementMap, id, p.blob.Size)
+	if p.isForRecoveryLog {
+		attempt.stored.Ref.ID = attempt.stored.Ref.ID.MarkForRecoveryLog()
+	}
 	p.selector.recordPlacement(placementMap, partition, p.blob.Size)
 	attempt.preferredReader = placementMap.GetPreferredReader(attempt.stored.Ref.ID)
 	calls := make([]WriteCall, len(partition.Owners))

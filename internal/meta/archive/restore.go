@@ -2,9 +2,7 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -33,24 +31,6 @@ type Source struct {
 	OnEarlyEnd func(endedAt time.Time)
 }
 
-// Stage writes the state to stagedDirectory as a checkpoint. It replays a log in the index of config, which is
-// on the same file system, and removes that index.
-func (s Source) Stage(
-	ctx context.Context, config index.Config, stagedDirectory string,
-) (position model.AppliedPosition, err error) {
-	if !isArchive(s.Directory) && s.Until.IsZero() {
-		return s.stageBackup(ctx, s.Directory, stagedDirectory)
-	}
-	if err := checkpoint.Discard(vfs.Default, stagedDirectory); err != nil {
-		return position, err
-	}
-	err = s.UseIndex(ctx, config, func(rebuilt *index.Index) (err error) {
-		position, err = rebuilt.Checkpoint(stagedDirectory)
-		return err
-	})
-	return position, err
-}
-
 // UseIndex builds the state in config.Directory, passes it to use, and removes that directory.
 func (s Source) UseIndex(ctx context.Context, config index.Config, use func(*index.Index) error) (err error) {
 	plan := replayPlan{checkpoint: storedCheckpoint{directory: s.Directory}}
@@ -67,34 +47,28 @@ func (s Source) UseIndex(ctx context.Context, config index.Config, use func(*ind
 	} else if plan.endsEarly {
 		s.OnEarlyEnd(plan.chain.UpdatedAt)
 	}
-	if err := os.RemoveAll(config.Directory); err != nil {
-		return err
-	}
-	rebuilt, err := index.Open(config)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, rebuilt.Close(), os.RemoveAll(config.Directory)) }()
-	stagedDirectory := filepath.Join(config.Directory, "staged")
-	position, err := s.stageBackup(ctx, plan.checkpoint.directory, stagedDirectory)
-	if err != nil {
-		return fmt.Errorf("%s: %w", plan.checkpoint.directory, err)
-	}
-	if err := replica.InstallWithTail(rebuilt, vfs.Default, stagedDirectory, position); err != nil {
-		return err
-	}
-	if plan.chain != nil {
-		if err := s.replayLog(ctx, plan, rebuilt); err != nil {
+	return index.UseTemporary(config, func(rebuilt *index.Index) error {
+		stagedDirectory := filepath.Join(config.Directory, "staged")
+		position, err := s.stageBackup(ctx, plan.checkpoint.directory, stagedDirectory)
+		if err != nil {
+			return fmt.Errorf("%s: %w", plan.checkpoint.directory, err)
+		}
+		if err := replica.InstallWithTail(rebuilt, vfs.Default, stagedDirectory, position); err != nil {
 			return err
 		}
-	}
-	// The follower's clock has selected the checkpoint, and may have been slow.
-	if reached := time.UnixMilli(rebuilt.GetClock().Time); !s.Until.IsZero() && reached.After(s.Until) &&
-		rebuilt.GetPosition().Index > s.ClockResetIndex {
-		return fmt.Errorf("the archive does not hold the state of %s; %s has that of %s",
-			formatTime(s.Until), plan.checkpoint.directory, formatTime(reached))
-	}
-	return use(rebuilt)
+		if plan.chain != nil {
+			if err := s.replayLog(ctx, plan, rebuilt); err != nil {
+				return err
+			}
+		}
+		// The follower's clock has selected the checkpoint, and may have been slow.
+		if reached := time.UnixMilli(rebuilt.GetClock().Time); !s.Until.IsZero() && reached.After(s.Until) &&
+			rebuilt.GetPosition().Index > s.ClockResetIndex {
+			return fmt.Errorf("the archive does not hold the state of %s; %s has that of %s",
+				formatTime(s.Until), plan.checkpoint.directory, formatTime(reached))
+		}
+		return use(rebuilt)
+	})
 }
 
 func (s Source) stageBackup(ctx context.Context, directory, stagedDirectory string) (model.AppliedPosition, error) {
@@ -102,7 +76,6 @@ func (s Source) stageBackup(ctx context.Context, directory, stagedDirectory stri
 	return checkpoint.StageBackup(ctx, fileSystem, directory, stagedDirectory)
 }
 
-// replayLog ignores the changes of the member list, because a restore replaces it.
 func (s Source) replayLog(ctx context.Context, plan replayPlan, rebuilt *index.Index) error {
 	record, err := replica.DecodeRecord(rebuilt.GetPosition())
 	if err != nil {
@@ -113,23 +86,19 @@ func (s Source) replayLog(ctx context.Context, plan replayPlan, rebuilt *index.I
 		return forkErr
 	}
 	applyEntries := func(previous model.Witness, entries []model.LogEntry) error {
-		var proposals []model.Proposal
-		previousID, appliedIndex := previous.GetEntryID(), record.Applied.Index
+		var unapplied []model.LogEntry
+		previousID := previous.GetEntryID()
 		for _, entry := range entries {
 			if entry.ID.Index > record.Applied.Index && entry.ID.Index <= plan.lastIndex {
 				if previousID != record.Applied {
 					return forkErr
 				}
-				record.Applied = entry.ID
-				if len(entry.Proposal) > 0 {
-					proposals = append(proposals,
-						model.Proposal{Index: model.LogIndex(entry.ID.Index), Data: entry.Proposal})
-				}
+				record.Applied, unapplied = entry.ID, append(unapplied, entry)
 			}
 			previousID = entry.ID
 		}
-		if record.Applied.Index > appliedIndex {
-			if _, err := rebuilt.Apply(proposals, record.EncodePosition()); err != nil {
+		if len(unapplied) > 0 {
+			if err := replica.ReplayEntries(rebuilt, unapplied); err != nil {
 				return err
 			}
 			s.OnProgress(record.Applied.Index-plan.checkpoint.index, plan.lastIndex-plan.checkpoint.index)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
-	"photostore/internal/meta/consensus/checkpoint"
 	"photostore/internal/meta/consensus/replica"
 )
 
@@ -40,55 +40,6 @@ func (n *Node) Bootstrap(ctx context.Context, addresses []string, firstProposal 
 	return result, err
 }
 
-// StageFunc writes the state that request names to stagedDirectory, as a checkpoint. It may create
-// scratchDirectory, which is on the same file system and is deleted at the next start.
-type StageFunc func(
-	ctx context.Context, request *wire.RestoreRequest, scratchDirectory, stagedDirectory string,
-) (model.AppliedPosition, wire.RestoreResponse, error)
-
-// Restore is Bootstrap with a backup as the first state.
-func (n *Node) Restore(ctx context.Context, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
-	addresses := request.Addresses
-	// Copying the backup can take an hour, so the members are checked before it as well as after.
-	if _, err := n.collectPeerReports(ctx, addresses); err != nil {
-		return nil, err
-	}
-	if !n.stagedMutex.TryLock() {
-		return nil, model.Errorf(model.CodeInvalidRequest, "metadata node %s is already restoring a backup",
-			n.config.Name)
-	}
-	defer n.stagedMutex.Unlock()
-	var backup replica.Record
-	var tail *replica.Tail
-	scratchDirectory := n.config.FS.PathJoin(n.config.Directory, "checkpoints", "restore")
-	position, response, err := n.config.StageBackup(ctx, request, scratchDirectory, n.storage.GetStagedDirectory())
-	if err == nil {
-		err = checkpoint.Verify(ctx, n.config.Verifier, n.config.FS, n.storage.GetStagedDirectory(), position.Index)
-	}
-	if err == nil {
-		backup, err = replica.DecodeRecord(position)
-	}
-	if err == nil {
-		tail, err = n.storage.TakeStagedTail(backup.Applied)
-	}
-	if err != nil {
-		return nil, model.Errorf(model.CodeInvalidRequest, "metadata node %s cannot read the backup on its host: %w",
-			n.config.Name, err)
-	}
-	defer tail.Close()
-	peers, err := n.collectPeerReports(ctx, addresses)
-	if err != nil {
-		return nil, err
-	}
-	begin := func(core *replica.Core) (replica.Record, error) { return core.BeginBootstrap(peers, tail.LastEntry) }
-	kind := model.RestoreBackup
-	if request.Until != nil {
-		kind = model.RestoreRollback
-	}
-	storeState := func(record replica.Record) error { return n.storage.RestoreGroup(record, kind, tail) }
-	return &response, n.createGroup(ctx, begin, storeState)
-}
-
 // checkResolution reads everything that resolveFork needs from this member's disk, and changes nothing.
 func (n *Node) checkResolution(ctx context.Context) error {
 	_, err := queryCore(n, func(core *replica.Core) (rpc.Empty, error) { return rpc.Empty{}, core.CheckResolution() })
@@ -109,15 +60,6 @@ func (n *Node) resolveFork(ctx context.Context, peerAddresses []string) error {
 	}
 	begin := func(core *replica.Core) (replica.Record, error) { return core.BeginResolution(peers) }
 	return n.createGroup(ctx, begin, n.storage.StartLineage)
-}
-
-// discardState returns when this member reports itself as empty.
-func (n *Node) discardState(ctx context.Context, _ rpc.Empty) (rpc.Empty, error) {
-	_, err := queryCore(n, func(core *replica.Core) (rpc.Empty, error) { return rpc.Empty{}, core.DiscardState() })
-	if err == nil {
-		_, err = n.waitForStatus(ctx, func(status Status) bool { return status.MembershipIndex == 0 })
-	}
-	return rpc.Empty{}, err
 }
 
 // GetCreatedGroup returns the last group that this process has created on an operator's request, or zero.
@@ -150,14 +92,10 @@ func (n *Node) createGroup(
 	})
 }
 
-// collectEmptyReports returns the reports of the nodes at addresses, which must be empty.
-func (n *Node) collectEmptyReports(ctx context.Context, addresses []string) ([]wire.MemberReport, error) {
-	var reports []wire.MemberReport
+// collectReports returns the reports of the nodes at addresses, which must all answer.
+func (n *Node) collectReports(ctx context.Context, addresses []string) (reports []wire.MemberReport, _ error) {
 	for _, address := range addresses {
 		report, err := n.requestReport(ctx, address)
-		if err == nil {
-			err = replica.CheckEmpty(*report)
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -166,12 +104,25 @@ func (n *Node) collectEmptyReports(ctx context.Context, addresses []string) ([]w
 	return reports, nil
 }
 
+// collectEmptyReports is collectReports for nodes that must be empty.
+func (n *Node) collectEmptyReports(ctx context.Context, addresses []string) ([]wire.MemberReport, error) {
+	reports, err := n.collectReports(ctx, addresses)
+	for _, report := range reports {
+		err = cmp.Or(err, replica.CheckEmpty(report))
+	}
+	return reports, err
+}
+
 // collectPeerReports returns the reports of the empty nodes at addresses, except for this node's.
 func (n *Node) collectPeerReports(ctx context.Context, addresses []string) ([]wire.MemberReport, error) {
 	reports, err := n.collectEmptyReports(ctx, addresses)
 	if err != nil {
 		return nil, err
 	}
+	return n.removeOwnReport(reports, addresses)
+}
+
+func (n *Node) removeOwnReport(reports []wire.MemberReport, addresses []string) ([]wire.MemberReport, error) {
 	ownIndex := slices.IndexFunc(reports, func(report wire.MemberReport) bool {
 		return report.Name == n.config.Name && report.Address == n.config.Address
 	})
@@ -182,10 +133,14 @@ func (n *Node) collectPeerReports(ctx context.Context, addresses []string) ([]wi
 	return slices.Delete(reports, ownIndex, ownIndex+1), nil
 }
 
+func (n *Node) getOwnReport() (wire.MemberReport, error) {
+	return queryCore(n, func(core *replica.Core) (wire.MemberReport, error) { return core.GetReport(), nil })
+}
+
 // requestReport probes a node that an operator has named. It probes the advertised address too,
 // because that is the one which the group will use.
 func (n *Node) requestReport(ctx context.Context, address string) (*wire.MemberReport, error) {
-	own, err := queryCore(n, func(core *replica.Core) (wire.MemberReport, error) { return core.GetReport(), nil })
+	own, err := n.getOwnReport()
 	if err != nil {
 		return nil, err
 	}

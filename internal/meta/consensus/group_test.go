@@ -182,6 +182,7 @@ func (g *testGroup) readValues(m *testMember) []string {
 }
 
 func (g *testGroup) restoreBackup(ctx context.Context, directory string) error {
-	_, err := g.members[0].Restore(ctx, &wire.RestoreRequest{Addresses: g.listAddresses(), Directory: directory})
+	_, err := g.members[0].Restore(ctx,
+		&wire.RestoreRequest{Addresses: g.listAddresses(), Directory: directory, AcceptsLoss: true})
 	return err
 }

@@ -51,6 +51,8 @@ type Config struct {
 	// Verifier verifies a checkpoint of StateMachine.
 	Verifier    checkpoint.Verifier
 	StageBackup StageFunc
+	// CheckServing returns nil if the group of the leader at address answers reads.
+	CheckServing func(ctx context.Context, address string) error
 	// Server gets the raft.* methods. The caller starts it after Open and closes it after Close.
 	Server      *rpc.Server
 	Credentials *rpc.Credentials

@@ -304,8 +304,8 @@ func (d *failureDetector) buildFleetReport(placementMap *ring.Map) fleetReport {
 		seen := d.observations[node.ID]
 		fleet.copiedBytes += seen.getCopiedBytes(node) - node.CopiedBytes
 		if node.State == ring.NodeActive || node.State == ring.NodeRetiring {
-			fleet.blobCount += seen.report.BlobCount
-			fleet.blobBytes += seen.report.BlobBytes
+			fleet.blobCount += seen.report.BlobCount - seen.report.RecoveryBlobCount
+			fleet.blobBytes += seen.report.BlobBytes - seen.report.RecoveryBytes
 		}
 		if node.Health.IsDown {
 			continue

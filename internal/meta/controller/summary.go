@@ -28,7 +28,8 @@ func Summarize(status *statusapi.Status) {
 	switch {
 	case minCopyCount == 0 || status.Partitions.Writable == 0:
 		status.Safety = statusapi.SafetyUnavailable
-	case minCopyCount < status.ReplicaCount || status.Partitions.UnderSpread > 0 || !isGroupWhole:
+	case minCopyCount < status.ReplicaCount || status.Partitions.UnderSpread > 0 || !isGroupWhole,
+		status.HasRecoveryGap:
 		status.Safety = statusapi.SafetyDegraded
 	case slices.ContainsFunc(status.DataNodes, isUnreportedHolder):
 		status.Safety = statusapi.SafetyUnknown

@@ -72,6 +72,8 @@ type Index struct {
 	eraser            *pebblewipe.Eraser
 	cancelErasure     atomic.Pointer[context.CancelFunc]
 
+	recoveryBlobs atomic.Pointer[recoveryBlobCache]
+
 	// transactionLock is held while a transaction modifies applyCaches.
 	transactionLock sync.Mutex
 

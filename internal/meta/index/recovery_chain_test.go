@@ -73,9 +73,7 @@ func (f chainFixture) releaseGarbage() (segmentEnds, checkpointIDs []uint64) {
 	return segmentEnds, checkpointIDs
 }
 
-func (f chainFixture) isRecoverable() bool {
-	return f.GetRecoveryChain().LeadsToCheckpoint(f.GetRecoveryChain().Newest)
-}
+func (f chainFixture) isRecoverable() bool { return f.GetRecoveryChain().RecoverableFrom != 0 }
 
 func TestCheckpointIsReleasedOnlyAfterASegmentLeadsToItsSuccessor(t *testing.T) {
 	f := newChainFixture(t)
@@ -123,7 +121,6 @@ func TestGapLastsUntilASegmentLeadsToALaterCheckpoint(t *testing.T) {
 	require.Empty(t, f.commitStep(f.beginCheckpoint(3, 31)))
 	f.addSegment(30, 40)
 	assert.True(t, f.isRecoverable())
-	assert.False(t, f.GetRecoveryChain().LeadsToCheckpoint(f.GetRecoveryChain().Former))
 }
 
 func TestNewLineageDiscardsTheRecoveryLog(t *testing.T) {

@@ -99,6 +99,7 @@ func (n *node) assembleStatus(runner *controller.Runner) *statusapi.Status {
 	status.Gateways = n.gateways.listGateways(time.Now(), n.index.ListGateways())
 	status.Mirrors = controller.DescribeMirrors(n.readClusterTime(), n.index.ListMirrors())
 	status.Clock = n.describeClock()
+	status.IsRecoverable, status.HasRecoveryGap = n.keeper.Load().Assess()
 	controller.Summarize(status)
 	n.upgrades.AddToStatus(status)
 	return status
@@ -117,7 +118,7 @@ func (n *node) assessStop(
 func (n *leaderTerm) GetView() controller.View {
 	return controller.View{
 		State: n.commits.DescribeState(n.index.GetState()), Map: n.index.GetMap(), Settings: n.index.GetSettings(),
-		ReadUsage: n.index.ListDigests, ClockOffset: n.readLatestOffset(),
+		ReadUsage: n.index.ListObjectDigests, ClockOffset: n.readLatestOffset(),
 	}
 }
 

@@ -44,10 +44,13 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		}
 		term := &leaderTerm{node: n, client: metaclient.New(n.clientConfig)}
 		runner := controller.NewRunner(term, n.logger)
+		keeper := term.newKeeper()
+		n.keeper.Store(keeper)
 		n.controller.Store(runner)
 		var duties sync.WaitGroup
 		duties.Go(func() { runner.Run(termCtx) })
 		duties.Go(func() { term.runMaintenance(termCtx) })
+		duties.Go(func() { keeper.Run(termCtx) })
 		duties.Go(func() { term.runGatewayUpdates(termCtx) })
 		duties.Go(func() { term.runProgressUpdates(termCtx, runner) })
 		duties.Go(func() { n.upgrades.Run(termCtx, term.client) })

@@ -25,10 +25,12 @@ import (
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/commit"
 	"photostore/internal/meta/consensus"
 	"photostore/internal/meta/controller"
 	"photostore/internal/meta/index"
+	"photostore/internal/meta/logchain"
 	"photostore/internal/meta/upgrade"
 )
 
@@ -51,6 +53,8 @@ type Config struct {
 	ErasureInterval time.Duration
 	// HeldFormat, unless zero, keeps the leader from raising the format above it.
 	HeldFormat model.Format
+	// NewBlobStore returns the writer of the recovery log's blobs, which commits through client.
+	NewBlobStore func(client *metaclient.Client) logchain.BlobStore
 	// ReserveBytes is consensus.Config.ReserveBytes.
 	ReserveBytes      uint64
 	Logger            *slog.Logger
@@ -65,6 +69,9 @@ type node struct {
 	logger *slog.Logger
 	// commits decides when a response may be sent.
 	commits *commit.Core
+	// keeper belongs to the last term that this node has led.
+	keeper       atomic.Pointer[logchain.Keeper]
+	newBlobStore func(*metaclient.Client) logchain.BlobStore
 	// erasureInterval is Config.ErasureInterval, or its default.
 	erasureInterval time.Duration
 	// listings has a unit for each listing that is being read.
@@ -116,8 +123,8 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	n := &node{logger: config.Logger, listings: semaphore.NewWeighted(memory.getListingCount())}
-	n.erasureInterval = cmp.Or(config.ErasureInterval, DefaultErasureInterval)
 	n.objectCommandLog.Interval = objectCommandLogInterval
+	n.newBlobStore, n.erasureInterval = config.NewBlobStore, cmp.Or(config.ErasureInterval, DefaultErasureInterval)
 	reserve := &ballast{
 		nodeDirectory: config.Directory, path: filepath.Join(raftDirectory, ballastName), logger: config.Logger,
 	}
@@ -135,12 +142,13 @@ func Run(ctx context.Context, config Config) (err error) {
 		return fmt.Errorf("the index in %s: %w", config.Directory, err)
 	}
 	server := rpc.NewServer(config.Credentials, config.Logger)
+	restorer := newRestorer(n, memory.cacheBytes, server)
 	n.group, err = consensus.Open(consensus.Config{
 		Name: config.Name, Address: config.AdvertiseAddress,
 		Directory: raftDirectory, FS: fileSystem, ReserveBytes: config.ReserveBytes,
 		Verifier: index.CheckpointVerifier{}, IsDisposable: IsDisposable, GetLineage: n.getLineage,
 		WaitUntilStored: n.waitUntilStored, GetArchivedIndex: n.getArchivedIndex,
-		StageBackup:  n.newStageFunc(memory.cacheBytes),
+		StageBackup: restorer.stageState, CheckServing: restorer.checkServing,
 		StateMachine: n.index, Prefetch: n.index.Prefetch, Server: server,
 		Credentials: config.Credentials, Logger: config.Logger, Metrics: config.Metrics,
 	})
@@ -162,6 +170,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	server.ServeRelay(relayClient, memory.getRelayBytes())
 	server.SetReceiveBudget(memory.getArrivalBytes())
 	server.SetSendBudget(memory.getResponseBytes())
+	wire.MethodUploadCheckpoint.Handle(server, n.handleUploadCheckpoint)
 	n.registerIndexHandlers(server)
 	n.registerQuorumReadHandler(server)
 	n.registerControllerHandlers(server)

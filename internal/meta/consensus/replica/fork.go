@@ -343,8 +343,8 @@ func (c *Core) DiscardState() error {
 	if err := c.checkLeaderless(); err != nil {
 		return err
 	}
-	if c.record.Group != 0 {
-		c.config.Logger.Warn("discarding this member's state, as an operator has chosen another member's")
+	if CheckEmpty(c.GetReport()) != nil {
+		c.config.Logger.Warn("discarding this member's state, which a restore replaces")
 		c.discardState()
 	}
 	return nil

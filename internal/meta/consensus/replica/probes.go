@@ -110,6 +110,7 @@ func (c *Core) GetReport() wire.MemberReport {
 		OutvotedID:          c.state.OutvotedID,
 		DiffersFromMajority: c.state.DiffersFromMajority,
 		IsCorrupt:           c.health.isCorrupt,
+		IsRestored:          c.record.IsRestored,
 		DiscardedID:         c.chooseDiscardedMember(),
 	}
 	if report.Group != 0 && c.config.GetLineage != nil {

@@ -32,6 +32,8 @@ type Record struct {
 	// IsForming is set until all first members vote. Until then the group takes no proposal, because
 	// fewer than a majority of them would store it (promise P1).
 	IsForming bool `cbor:"6,keyasint,omitempty"`
+	// IsRestored is set if an exact restore has created the group.
+	IsRestored bool `cbor:"540,keyasint,omitempty"`
 }
 
 // DecodeRecord returns the record in position. An empty state has the zero record.

@@ -316,14 +316,11 @@ func (s *Storage) CreateGroup(record Record, firstProposal []byte) (result []byt
 	return result, err
 }
 
-// RestoreGroup makes the backup in the staged directory, followed by tail unless that is nil, the first
-// state of a new group. record comes from Core.BeginBootstrap.
-func (s *Storage) RestoreGroup(record Record, kind model.RestoreKind, tail *Tail) error {
+// RestoreGroup makes the backup in the staged directory the first state of a new group and lineage.
+// record comes from Core.BeginBootstrap.
+func (s *Storage) RestoreGroup(record Record, kind model.RestoreKind) error {
 	return s.storeFirstState(record, func(position model.AppliedPosition) error {
 		if err := s.machine.Install(s.stagedDirectory); err != nil {
-			return err
-		}
-		if err := tail.scanEntries(s.replayEntries); err != nil {
 			return err
 		}
 		return s.machine.StartLineage(position, kind)

@@ -48,11 +48,6 @@ type Tail struct {
 	file      vfs.File
 }
 
-// TakeStagedTail removes the tail from the staged backup, whose last entry is applied. The caller closes it.
-func (s *Storage) TakeStagedTail(applied model.EntryID) (*Tail, error) {
-	return takeTail(s.fileSystem, s.stagedDirectory, applied)
-}
-
 // InstallWithTail gives machine, which belongs to no group, the rows that a restore of the backup in directory gives.
 func InstallWithTail(
 	machine StateMachine, fileSystem vfs.FS, directory string, position model.AppliedPosition,

@@ -1,0 +1,75 @@
+package wire
+
+import (
+	"time"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/rpc"
+)
+
+// A data node announces itself in each AnnouncementInterval, once no heartbeat was answered for AnnouncementDelay.
+const (
+	AnnouncementDelay    = 2 * time.Second
+	AnnouncementInterval = 250 * time.Millisecond
+)
+
+var (
+	// MethodRestore creates a group from a rebuilt index. It is sent to one of the new members.
+	MethodRestore = rpc.Method[RestoreRequest, RestoreResponse]{Name: "raft.restore"}
+	// MethodDescribeRestore needs no group.
+	MethodDescribeRestore = rpc.Method[rpc.Empty, RestoreState]{Name: "raft.restore.describe"}
+	// MethodUploadCheckpoint makes a member store a current checkpoint on the data nodes, as the pending one.
+	MethodUploadCheckpoint = rpc.Method[recoverylog.CheckpointID, recoverylog.CheckpointRef]{
+		Name: "index.checkpoint.upload", Lane: rpc.LaneBackground,
+	}
+	// MethodAnnounceDisk tells a member where a data node is, while no leader answers that node's heartbeats.
+	MethodAnnounceDisk = rpc.Method[DiskAnnouncement, rpc.Empty]{Name: "cluster.announce", Lane: rpc.LaneControl}
+	// MethodReadDataKeys returns the data keys that a disk holds under the cluster secret. It needs no registration.
+	MethodReadDataKeys = rpc.Method[SyncDataKeysRequest, []model.DataKey]{Name: "keys.read", Lane: rpc.LaneBackground}
+)
+
+// DiskAnnouncement lets a restore find the data nodes without a placement map.
+type DiskAnnouncement struct {
+	Cluster model.ClusterID `cbor:"1,keyasint"`
+	Disk    model.DiskID    `cbor:"2,keyasint"`
+	Address string          `cbor:"3,keyasint"`
+}
+
+// RestoreRequest names the members of the new group, and any backup on the receiver's host.
+type RestoreRequest struct {
+	Addresses []string `cbor:"1,keyasint"`
+	Directory string   `cbor:"2,keyasint"`
+	// Until, unless nil, ends the replay of an archive. It is in microseconds since the Unix epoch.
+	Until       *int64     `cbor:"45,keyasint"`
+	RecoveryKey SecretText `cbor:"46,keyasint,omitempty"`
+	// AcceptsLoss starts a new lineage from the backup alone, or without one from the recovery log before a gap.
+	AcceptsLoss bool `cbor:"540,keyasint,omitempty"`
+	// AreFormerMembersStopped is the operator's word for the members of the lost group that do not answer.
+	AreFormerMembersStopped bool `cbor:"541,keyasint,omitempty"`
+}
+
+// RestoreResponse describes a completed restore.
+type RestoreResponse struct {
+	// LogEndedAt is when the archived log ends, in milliseconds since the Unix epoch. It is zero unless the
+	// request has Until and the log has no entry after that time.
+	LogEndedAt int64 `cbor:"1,keyasint,omitempty"`
+	// IsExact means that the index has the whole recovery log, which ends at LogIndex, and keeps its lineage.
+	IsExact  bool           `cbor:"540,keyasint,omitempty"`
+	LogIndex model.LogIndex `cbor:"541,keyasint,omitempty"`
+	// IsRepeated means that an earlier restore has created the group, and that nothing was changed.
+	IsRepeated bool `cbor:"542,keyasint,omitempty"`
+}
+
+// SecretText is a string that does not appear in logs.
+type SecretText string
+
+func (SecretText) String() string { return "(hidden)" }
+
+// RestoreState is what a metadata node knows for a restore.
+type RestoreState struct {
+	// Disks may name a disk twice. The later element has its address.
+	Disks []DiskAnnouncement `cbor:"1,keyasint,omitempty"`
+	// Progress describes the last step of a restore on this node.
+	Progress string `cbor:"2,keyasint,omitempty"`
+}

@@ -1,0 +1,31 @@
+package objects
+
+import (
+	"context"
+
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/gateway/dataclient"
+)
+
+// WriteRecoveryBlob seals, stores and commits one blob of the recovery log, which belongs to no object.
+// It returns command with its Blob, Seal and Placement.
+func (s *Store) WriteRecoveryBlob(
+	ctx context.Context, command indexcmd.AddRecoveryBlob, content []byte,
+) (indexcmd.AddRecoveryBlob, error) {
+	upload := transfer{store: s, requester: metaclient.NoRequester}
+	if err := upload.sealer.start(ctx, s, recoverylog.BlobBucket, "log"); err != nil {
+		return command, err
+	}
+	data := allocateBlob(len(content))
+	defer data.Release()
+	copy(data.Bytes, content)
+	_, err := upload.writeAndCommit(ctx, upload.sealer.prepareBlob(data, nil),
+		func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
+			command.Blob, command.Seal, command.Placement = stored.Ref, upload.sealer.seals[0], &stored.Placement
+			step := &indexcmd.RecoveryLogStep{AddBlob: new(command)}
+			return indexcmd.Command{Maintenance: &indexcmd.Maintenance{RecoveryLog: step}}, nil
+		})
+	return command, err
+}

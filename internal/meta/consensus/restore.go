@@ -1,0 +1,174 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus/checkpoint"
+	"photostore/internal/meta/consensus/replica"
+)
+
+// fenceTimeout bounds the wait for members on old disks to find out that their log lacks entries.
+const fenceTimeout = 10 * time.Second
+
+// StageFunc writes the state that request names to stagedDirectory, as a checkpoint. It may create
+// scratchDirectory, which is on the same file system and is deleted at the next start.
+type StageFunc func(
+	ctx context.Context, request *wire.RestoreRequest, scratchDirectory, stagedDirectory string,
+) (model.AppliedPosition, wire.RestoreResponse, error)
+
+// Restore is Bootstrap with a rebuilt index as the first state. An exact restore also takes members that hold a
+// state which cannot serve. It discards that only once the new one is durable and verified.
+func (n *Node) Restore(ctx context.Context, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
+	// An interrupted call may still be running.
+	for !n.stagedMutex.TryLock() {
+		if err := wait.Sleep(ctx, startPollInterval); err != nil {
+			return nil, err
+		}
+	}
+	defer n.stagedMutex.Unlock()
+	// Building the index can take hours, so the members are checked before it as well as after.
+	if isRestored, err := n.checkRestoreTargets(ctx, request); isRestored || err != nil {
+		return &wire.RestoreResponse{IsExact: true, IsRepeated: true}, err
+	}
+	stagedDirectory := n.storage.GetStagedDirectory()
+	scratchDirectory := n.config.FS.PathJoin(n.config.Directory, checkpointsName, "restore")
+	position, response, err := n.config.StageBackup(ctx, request, scratchDirectory, stagedDirectory)
+	if err == nil {
+		err = checkpoint.Verify(ctx, n.config.Verifier, n.config.FS, stagedDirectory, position.Index)
+	}
+	var restored replica.Record
+	if err == nil {
+		restored, err = replica.DecodeRecord(position)
+	}
+	if err != nil {
+		return nil, model.Errorf(model.CodeInvalidRequest, "metadata node %s cannot rebuild the index: %v",
+			n.config.Name, err)
+	}
+	if response.IsExact {
+		if err := n.discardStates(ctx, request.Addresses); err != nil {
+			return nil, err
+		}
+	}
+	peers, err := n.collectPeerReports(ctx, request.Addresses)
+	if err != nil {
+		return nil, err
+	}
+	begin, storeState := (*replica.Core).BeginContinuation, n.storage.ContinueLineage
+	if !response.IsExact {
+		kind := model.RestoreBackup
+		if request.Until != nil {
+			kind = model.RestoreRollback
+		}
+		begin = (*replica.Core).BeginBootstrap
+		storeState = func(record replica.Record) error { return n.storage.RestoreGroup(record, kind) }
+	}
+	return &response, n.createGroup(ctx,
+		func(core *replica.Core) (replica.Record, error) { return begin(core, peers, restored.Applied) }, storeState)
+}
+
+// checkRestoreTargets refuses members that belong to a working group, unless an exact restore has created it.
+func (n *Node) checkRestoreTargets(ctx context.Context, request *wire.RestoreRequest) (isRestored bool, err error) {
+	if request.AcceptsLoss {
+		_, err := n.collectPeerReports(ctx, request.Addresses)
+		return false, err
+	}
+	for deadline := time.Now().Add(fenceTimeout); ; {
+		reports, err := n.collectReports(ctx, request.Addresses)
+		if err != nil {
+			return false, err
+		}
+		if _, err := n.removeOwnReport(slices.Clone(reports), request.Addresses); err != nil {
+			return false, err
+		}
+		working := findWorkingGroup(reports)
+		if working == nil {
+			return false, nil
+		}
+		isServing := working.IsLeader && n.config.CheckServing(ctx, working.Address) == nil
+		if isServing && working.IsRestored {
+			return true, nil
+		}
+		if isServing || time.Now().After(deadline) || wait.Sleep(ctx, startPollInterval) != nil {
+			return false, model.Errorf(model.CodeInvalidRequest, "metadata node %s at %s belongs to a group that has "+
+				"a majority and is not fenced; see 'photostore status'", working.Name, working.Address)
+		}
+	}
+}
+
+// findWorkingGroup returns a member of a group of which reports hold a majority of the voters, or nil. That is its
+// leader if it has one.
+func findWorkingGroup(reports []wire.MemberReport) (working *wire.MemberReport) {
+	for _, report := range reports {
+		voters := slices.DeleteFunc(slices.Clone(report.Members), func(member model.Member) bool { return member.IsLearner })
+		able := slices.DeleteFunc(slices.Clone(reports),
+			func(other wire.MemberReport) bool { return other.Group != report.Group || !other.CanVote() })
+		if report.CanVote() && (report.IsLeader || (working == nil && 2*len(able) > len(voters))) {
+			working = &report
+		}
+	}
+	return working
+}
+
+// CheckFormerMembers returns an error unless the members at addresses can no longer form a majority. Such a group
+// could answer reads until it meets a sealed log node. areStopped is the operator's word for those that are silent.
+func (n *Node) CheckFormerMembers(ctx context.Context, addresses []string, areStopped bool) error {
+	var running, silent []string
+	for _, address := range addresses {
+		probeCtx, cancel := context.WithTimeout(ctx, peerStartTimeout)
+		report, err := wire.MethodRaftProbe.Call(probeCtx, n.client, address, &wire.MemberReport{})
+		cancel()
+		if err != nil && !areStopped {
+			silent = append(silent, address)
+		} else if err == nil && report.CanVote() {
+			running = append(running, address)
+		}
+	}
+	switch {
+	case 2*len(running) > len(addresses):
+		return errors.New("the former metadata nodes at " + strings.Join(running, ", ") +
+			" still form a majority; use them, or stop them")
+	case 2*(len(running)+len(silent)) > len(addresses):
+		return errors.New("the former metadata nodes at " + strings.Join(silent, ", ") +
+			" do not answer; make sure that they stay stopped, and pass --former-members-stopped")
+	}
+	return nil
+}
+
+// discardStates empties the members that hold a state first, since they would contact the others again.
+func (n *Node) discardStates(ctx context.Context, addresses []string) error {
+	reports, err := n.collectReports(ctx, addresses)
+	if err != nil {
+		return err
+	}
+	if working := findWorkingGroup(reports); working != nil {
+		return model.Errorf(model.CodeInvalidRequest, "the group of metadata node %s has regained a majority", working.Name)
+	}
+	stateful := slices.DeleteFunc(slices.Clone(reports), func(report wire.MemberReport) bool { return report.Group == 0 })
+	for _, report := range slices.Concat(stateful, reports) {
+		if _, err := wire.MethodDiscardState.Call(ctx, n.client, report.Address, &rpc.Empty{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// discardState returns when this member reports itself as empty.
+func (n *Node) discardState(ctx context.Context, _ rpc.Empty) (rpc.Empty, error) {
+	_, err := queryCore(n, func(core *replica.Core) (rpc.Empty, error) { return rpc.Empty{}, core.DiscardState() })
+	for err == nil {
+		var report wire.MemberReport
+		if report, err = n.getOwnReport(); err == nil && replica.CheckEmpty(report) == nil {
+			break
+		}
+		err = errors.Join(err, wait.Sleep(ctx, startPollInterval))
+	}
+	return rpc.Empty{}, err
+}

@@ -1,0 +1,163 @@
+package logchain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
+)
+
+const (
+	maxCheckpointAge = 24 * time.Hour
+	// The log since a checkpoint may have replayFactor times its size, within these bounds. The upper one takes about
+	// an hour to replay.
+	replayFactor   = 2
+	minReplayBytes = 256 << 20
+	maxReplayBytes = 48 << 30
+	// After a checkpoint, the next one waits for pauseFactor times its duration, unless the log has a gap.
+	pauseFactor = 1
+	// erasurePollInterval is how often the member that provides the checkpoints is asked for its passes of erasure.
+	erasurePollInterval = time.Second
+)
+
+// checkpointer has a member upload each checkpoint.
+type checkpointer struct {
+	*Keeper
+	pausedUntil time.Time
+	// failedAddress is the member whose last upload failed.
+	failedAddress string
+	// checkedEpoch is that of the last placement map in which no blob was lost.
+	checkedEpoch model.Epoch
+}
+
+func (c *checkpointer) runStep(ctx context.Context) error {
+	chain := c.Index.GetRecoveryChain()
+	start := max(chain.Start.Index, c.restartIndex.Load())
+	isUsable := chain.Complete.ID != 0 && chain.Complete.Applied.Index >= start
+	if start == 0 || (isUsable && time.Now().Before(c.pausedUntil)) {
+		return nil
+	}
+	if err := c.checkBlobs(); err != nil {
+		return err
+	}
+	source, isFound := selectSource(c.ListMembers(), c.failedAddress)
+	if !isFound || (isUsable && !c.isOutdated(ctx, chain, source)) {
+		c.pausedUntil = time.Now().Add(erasurePollInterval)
+		return nil
+	}
+	if !c.hasWritablePartition() {
+		return nil
+	}
+	startedAt := time.Now()
+	if err := c.addCheckpoint(ctx, source); err != nil {
+		c.failedAddress = source.Address
+		return fmt.Errorf("metadata node %s: %w", source.Name, err)
+	}
+	c.pausedUntil = time.Now().Add(erasurePollInterval + pauseFactor*time.Since(startedAt))
+	wait.Notify(c.segmentWakeups)
+	return nil
+}
+
+// checkBlobs updates Keeper.lacksBlob. Only a new checkpoint makes such a blob unnecessary, which then lets its
+// partition be confirmed again.
+func (c *checkpointer) checkBlobs() error {
+	placementMap := c.Index.GetMap()
+	if placementMap.GetEpoch() == c.checkedEpoch {
+		return nil
+	}
+	blobs, err := c.Index.ListRecoveryBlobs()
+	if err != nil {
+		return err
+	}
+	isLost := slices.ContainsFunc(blobs, func(blob model.BlobRef) bool { return isBlobLost(placementMap, blob.ID) })
+	if c.lacksBlob.Store(isLost); !isLost {
+		c.checkedEpoch = placementMap.GetEpoch()
+	}
+	return nil
+}
+
+// isBlobLost is false while the holders are only down, as they are after every power loss.
+func isBlobLost(placementMap *ring.Map, id model.BlobID) bool {
+	partition := placementMap.LocateBlob(id)
+	isGone := func(holder model.NodeID) bool {
+		node := placementMap.GetNode(holder)
+		return node.State == ring.NodeReplaced || node.Health.IsDead
+	}
+	holders := partition.ListHolders()
+	goneCount := len(holders) - len(slices.DeleteFunc(slices.Clone(holders), isGone))
+	return slices.Contains(partition.ListLostBlobs(), id) ||
+		(goneCount >= placementMap.GetReplicaCount() && placementMap.MeasureRedundancy(partition).CopyCount == 0)
+}
+
+func isHealthy(member statusapi.MetaNodeStatus) bool {
+	return member.IsUp && member.Problem == "" && member.Role != "learner"
+}
+
+// selectSource prefers a follower, because every commit waits for the leader. It keeps to one member, whose passes
+// of erasure then set the schedule.
+func selectSource(members []statusapi.MetaNodeStatus, failedAddress string) (_ statusapi.MetaNodeStatus, isFound bool) {
+	getRank := func(member statusapi.MetaNodeStatus) string {
+		return fmt.Sprint(member.Address == failedAddress, member.Role == "leader", member.Name)
+	}
+	members = slices.DeleteFunc(members, func(member statusapi.MetaNodeStatus) bool { return !isHealthy(member) })
+	if len(members) == 0 {
+		return statusapi.MetaNodeStatus{}, false
+	}
+	return slices.MinFunc(members,
+		func(a, b statusapi.MetaNodeStatus) int { return strings.Compare(getRank(a), getRank(b)) }), true
+}
+
+// isOutdated is also true after a rotation of the data key, because the log under the former key holds the new one.
+func (c *checkpointer) isOutdated(ctx context.Context, chain *recoverylog.Chain, source statusapi.MetaNodeStatus) bool {
+	newest := chain.Complete
+	if newest.ID != chain.Linked.ID || chain.HasGarbage {
+		return false
+	}
+	_, now := c.Index.GetAppliedTime()
+	if c.lacksBlob.Load() || now.Sub(time.UnixMilli(newest.CreatedAt)).Abs() >= maxCheckpointAge ||
+		chain.SegmentBytes >= min(max(replayFactor*newest.SizeBytes, minReplayBytes), maxReplayBytes) ||
+		newest.Manifest.Seals.GetSeal(0).Key != c.Index.GetState().SealingKey {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, erasurePollInterval)
+	defer cancel()
+	passes, err := wire.MethodListErasurePasses.Call(ctx, c.Client.GetTransport(), source.Address, &rpc.Empty{})
+	return err == nil && len(*passes) > 0 && (*passes)[len(*passes)-1].ErasedUntil > newest.ErasedUntil
+}
+
+func (c *checkpointer) addCheckpoint(ctx context.Context, source statusapi.MetaNodeStatus) error {
+	id := recoverylog.CheckpointID(model.DrawID())
+	if err := c.commitStep(ctx, indexcmd.RecoveryLogStep{BeginCheckpoint: id}); err != nil {
+		return err
+	}
+	// An upload can take hours, and a member whose disk hangs keeps its connections.
+	uploadCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go wait.Repeat(uploadCtx, tickInterval, func() {
+		if !slices.ContainsFunc(c.ListMembers(),
+			func(member statusapi.MetaNodeStatus) bool { return member.Name == source.Name && isHealthy(member) }) {
+			cancel(errors.New("it has failed during the upload"))
+		}
+	})
+	uploaded, err := wire.MethodUploadCheckpoint.Call(uploadCtx, c.Client.GetTransport(), source.Address, &id)
+	if err != nil {
+		return errors.Join(err, context.Cause(uploadCtx))
+	}
+	if err := c.commitStep(ctx, indexcmd.RecoveryLogStep{CompleteCheckpoint: uploaded}); err != nil {
+		return err
+	}
+	c.Logger.Info("stored a checkpoint on the data nodes",
+		"member", source.Name, "log_index", uploaded.Applied.Index, "bytes", uploaded.SizeBytes)
+	return nil
+}

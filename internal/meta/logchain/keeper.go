@@ -1,0 +1,109 @@
+package logchain
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/meta/index"
+)
+
+const (
+	// tickInterval is short enough that the smallest tail file cannot fill up between two ticks.
+	tickInterval    = 250 * time.Millisecond
+	maxRetryDelay   = 10 * time.Second
+	warningInterval = time.Minute
+)
+
+// KeeperConfig configures a Keeper.
+type KeeperConfig struct {
+	// Index is the leader's own, and Client commits to it.
+	Index  *index.Index
+	Client *metaclient.Client
+	Blobs  BlobStore
+	// MaxSegmentAge is the longest time for which an entry stays only in the tail files.
+	MaxSegmentAge time.Duration
+	// ListMembers returns the leader's view of the group.
+	ListMembers func() []statusapi.MetaNodeStatus
+	Logger      *slog.Logger
+}
+
+// Keeper is the leader's duty, for one term, to keep the recovery log complete and short. The state machine refuses
+// the steps of a keeper that a later one has overtaken.
+type Keeper struct {
+	KeeperConfig
+	warnings rate.Sometimes
+	// segmentWakeups has a token when a checkpoint awaits its segment.
+	segmentWakeups chan struct{}
+	// restartIndex, unless zero, is that of the entry after which the next segment begins, because the earlier ones
+	// were not stored or are lost.
+	restartIndex atomic.Uint64
+	// confirmedFrom is the last recoverylog.Chain.RecoverableFrom whose segment a stored frame is known to name.
+	confirmedFrom atomic.Uint64
+	// lacksEntries is set while an entry after the newest segment is known to be in no tail file.
+	lacksEntries atomic.Bool
+	// lacksBlob is set while a blob of a segment or checkpoint is known to have no copy.
+	lacksBlob atomic.Bool
+}
+
+// NewKeeper requires that every applied entry is stored.
+func NewKeeper(config KeeperConfig) *Keeper {
+	k := &Keeper{
+		KeeperConfig: config, warnings: rate.Sometimes{Interval: warningInterval}, segmentWakeups: make(chan struct{}, 1),
+	}
+	if chain := k.Index.GetRecoveryChain(); !chain.HasGarbage {
+		k.confirmedFrom.Store(chain.RecoverableFrom)
+	}
+	return k
+}
+
+// Run returns when ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	workers.Go(func() { k.repeatStep(ctx, "segment", k.segmentWakeups, newSegmenter(k).runStep) })
+	workers.Go(func() { k.repeatStep(ctx, "checkpoint", nil, new(checkpointer{Keeper: k}).runStep) })
+	workers.Wait()
+}
+
+func (k *Keeper) repeatStep(ctx context.Context, kind string, wakeups chan struct{}, step func(context.Context) error) {
+	var backoff wait.Backoff
+	wait.RunSteps(ctx, wakeups, func() time.Duration {
+		if k.Index.GetState().Format < model.Format5 {
+			return tickInterval
+		}
+		if err := step(ctx); err != nil && ctx.Err() == nil {
+			k.warnings.Do(func() { k.Logger.Warn("cannot store a "+kind+" of the recovery log; retrying", "error", err) })
+			return backoff.Advance(tickInterval, maxRetryDelay)
+		}
+		backoff.Reset()
+		return tickInterval
+	})
+}
+
+// Assess reports whether a restore would succeed, and whether the log has lost entries since it last would.
+func (k *Keeper) Assess() (isRecoverable, hasGap bool) {
+	chain := k.Index.GetRecoveryChain()
+	if chain.RecoverableFrom == 0 || k.lacksEntries.Load() || k.lacksBlob.Load() {
+		return false, chain.Linked.ID != 0
+	}
+	return chain.RecoverableFrom < chain.Newest.Last.Index || chain.RecoverableFrom == k.confirmedFrom.Load(), false
+}
+
+// hasWritablePartition keeps a cluster without enough data nodes from retrying in vain.
+func (k *Keeper) hasWritablePartition() bool {
+	return len(k.Index.GetMap().ListWritablePartitions()) > 0
+}
+
+func (k *Keeper) commitStep(ctx context.Context, step indexcmd.RecoveryLogStep) error {
+	_, err := k.Client.Commit(ctx, indexcmd.Command{Maintenance: &indexcmd.Maintenance{RecoveryLog: &step}})
+	return err
+}

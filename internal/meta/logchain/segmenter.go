@@ -1,0 +1,224 @@
+package logchain
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"photostore/internal/cluster/changelog"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
+)
+
+const (
+	// targetSegmentBytes leaves room in one blob for a last page of the log.
+	targetSegmentBytes = 6 << 20
+	// entryOverheadBytes exceeds the encoding of an entry without its proposal.
+	entryOverheadBytes = 32
+	// maxUncoveredShare of a tail file starts a segment. The remainder absorbs the time to write it.
+	maxUncoveredShare = 0.25
+	tailPollTimeout   = 500 * time.Millisecond
+	// gapTimeout is how long the entries that no member has are awaited from a log node, before the log begins again.
+	gapTimeout = 10 * time.Second
+)
+
+// segmenter moves the stored entries into segments.
+type segmenter struct {
+	*Keeper
+	log *changelog.Reader
+	// restart is the entry at Keeper.restartIndex.
+	restart model.EntryID
+	// cutAt is the time of the last segment, and downNodes the log nodes that were down then.
+	cutAt     time.Time
+	downNodes []recoverylog.TailID
+	// missingSince is zero unless the next entry was found neither on a member nor in a tail file.
+	missingSince time.Time
+}
+
+func newSegmenter(k *Keeper) *segmenter {
+	return &segmenter{Keeper: k, log: changelog.NewReader(k.Client), cutAt: time.Now()}
+}
+
+func (s *segmenter) runStep(ctx context.Context) error {
+	if s.Index.GetRecoveryChain().Newest.Last.Index == 0 && s.restart.Index == 0 {
+		if err := s.restartLog(ctx); err != nil {
+			return err
+		}
+	}
+	downNodes := s.listDownLogNodes()
+	if s.isSegmentDue(ctx, downNodes) && s.hasWritablePartition() {
+		if err := s.writeSegments(ctx); err != nil {
+			return err
+		}
+		s.cutAt, s.downNodes = time.Now(), downNodes
+	}
+	return s.releaseGarbage(ctx)
+}
+
+// readStoredEnd returns, once the recovery log has stored it, an entry that covers every commit before the call.
+func (s *segmenter) readStoredEnd(ctx context.Context) (model.Witness, error) {
+	_, state, err := s.Client.Query(ctx, indexquery.Query{Settings: true})
+	return state.Witness, err
+}
+
+func (s *segmenter) restartLog(ctx context.Context) error {
+	end, err := s.readStoredEnd(ctx)
+	if err == nil {
+		s.restart = end.GetEntryID()
+		s.restartIndex.Store(s.restart.Index)
+	}
+	return err
+}
+
+func (s *segmenter) listDownLogNodes() (down []recoverylog.TailID) {
+	logNodes, _ := s.Index.GetLogNodes()
+	for node := range s.Index.GetMap().Nodes() {
+		for _, logNode := range logNodes.Current.Nodes {
+			if logNode.Disk == node.Disk && node.Health.IsDown {
+				down = append(down, logNode.Tail)
+			}
+		}
+	}
+	return down
+}
+
+// isSegmentDue is also true when the frames have lost a copy, since nothing repairs a tail file.
+func (s *segmenter) isSegmentDue(ctx context.Context, downNodes []recoverylog.TailID) bool {
+	chain := s.Index.GetRecoveryChain()
+	logNodes, _ := s.Index.GetLogNodes()
+	share := s.pollUncoveredShare(ctx, logNodes.Current, chain.Newest)
+	if share >= 1 {
+		s.lacksEntries.Store(true)
+	}
+	hasLostCopy := uint64(logNodes.ChangedAt) > chain.Newest.Last.Index ||
+		slices.ContainsFunc(downNodes, func(id recoverylog.TailID) bool { return !slices.Contains(s.downNodes, id) })
+	return share >= maxUncoveredShare || time.Since(s.cutAt) >= s.MaxSegmentAge || s.lacksEntries.Load() ||
+		chain.Complete.ID != chain.Linked.ID || (hasLostCopy && chain.Linked.ID != 0)
+}
+
+// pollUncoveredShare returns the greatest wire.TailState.UncoveredShare of the log nodes that know of newest.
+func (s *segmenter) pollUncoveredShare(
+	ctx context.Context, logNodes recoverylog.NodeSet, newest recoverylog.SegmentRef,
+) (share float64) {
+	ctx, cancel := context.WithTimeout(ctx, tailPollTimeout)
+	defer cancel()
+	reader := s.newReader()
+	reader.Disks = slices.DeleteFunc(reader.Disks, func(disk Disk) bool {
+		return !slices.ContainsFunc(logNodes.Nodes, func(node recoverylog.Node) bool { return node.Disk == disk.ID })
+	})
+	for _, state := range reader.readTailStates(ctx, s.Index.GetState().Cluster) {
+		if state.Newest != nil && state.Newest.NewestSegment.Last == newest.Last {
+			share = max(share, state.UncoveredShare)
+		}
+	}
+	return share
+}
+
+func (s *segmenter) newReader() *Reader {
+	return NewReader(s.Client.GetTransport(), s.Index.GetMap(), s.Index.ListDataKeys())
+}
+
+// writeSegments covers every entry that was stored before the call.
+func (s *segmenter) writeSegments(ctx context.Context) error {
+	end, err := s.readStoredEnd(ctx)
+	if err == nil {
+		_, err = s.Client.RefreshMap(ctx)
+	}
+	for err == nil {
+		start := s.Index.GetRecoveryChain().Newest.Last
+		if s.restart.Index > start.Index {
+			start = s.restart
+		}
+		if start.Index >= uint64(end.Index) {
+			return nil
+		}
+		var run Run
+		if run, err = s.readEntries(ctx, start, end); err == nil {
+			err = s.writeRun(ctx, run)
+		}
+	}
+	return err
+}
+
+// readEntries returns some entries after start. The members lack them after a restore, or if no segment could be
+// written for long. It returns none if it has given them up.
+func (s *segmenter) readEntries(ctx context.Context, start model.EntryID, end model.Witness) (Run, error) {
+	run, err := s.readFromMembers(ctx, start, end.Group)
+	if errors.Is(err, changelog.ErrTruncated) || errors.Is(err, changelog.ErrOtherHistory) {
+		run, err = s.newReader().readFrames(ctx, s.Index.GetState().Cluster, start.Index, end.GetEntryID())
+	}
+	switch {
+	case !errors.Is(err, ErrGap):
+		s.missingSince = time.Time{}
+	case s.missingSince.IsZero():
+		s.missingSince = time.Now()
+		s.lacksEntries.Store(true)
+	}
+	isLost := errors.Is(err, ErrGap) && (time.Since(s.missingSince) > gapTimeout || s.Index.GetRecoveryChain().Linked.ID == 0)
+	if isLost {
+		s.Logger.Warn("the recovery log begins again from a new checkpoint", "cause", err)
+		return Run{}, s.restartLog(ctx)
+	}
+	return run, err
+}
+
+func (s *segmenter) readFromMembers(ctx context.Context, start model.EntryID, group uint64) (Run, error) {
+	run, size := Run{Start: start}, 0
+	page := changelog.Page{End: model.Witness{Group: group, Term: start.Term, Index: model.LogIndex(start.Index)}}
+	for size < targetSegmentBytes && !page.IsCurrent {
+		var err error
+		if page, err = s.log.ReadAfter(ctx, page.End); err != nil {
+			return Run{}, err
+		}
+		run.Entries = append(run.Entries, page.Entries...)
+		for _, entry := range page.Entries {
+			size += len(entry.Proposal) + entryOverheadBytes
+		}
+	}
+	return run, nil
+}
+
+func (s *segmenter) writeRun(ctx context.Context, run Run) error {
+	if len(run.Entries) == 0 {
+		return nil
+	}
+	chain, last := s.Index.GetRecoveryChain(), run.GetLast()
+	header := recoverylog.SegmentHeader{Start: run.Start, Predecessor: chain.Newest, Checkpoint: chain.Complete}
+	list, err := writeBytes(ctx, s.Blobs, indexcmd.AddRecoveryBlob{SegmentEnd: last.Index},
+		encodeSegment(header, run.Entries))
+	if err != nil {
+		return err
+	}
+	err = s.commitStep(ctx, indexcmd.RecoveryLogStep{AddSegment: &indexcmd.AddSegment{
+		Segment: recoverylog.SegmentRef{Last: last, Blobs: list.Blobs, Seals: list.Seals}, Start: run.Start,
+		PredecessorEnd: chain.Newest.Last.Index, Checkpoint: chain.Complete.ID,
+	}})
+	if err == nil {
+		s.lacksEntries.Store(false)
+		// A segment is added only once the addition of its predecessor is stored.
+		_, err = s.readStoredEnd(ctx)
+	}
+	return err
+}
+
+func (s *segmenter) releaseGarbage(ctx context.Context) error {
+	for {
+		chain := s.Index.GetRecoveryChain()
+		hasGarbage := chain.HasGarbage && chain.Newest.Last.Index != 0
+		if !hasGarbage && s.confirmedFrom.Load() == chain.RecoverableFrom {
+			return nil
+		}
+		if _, err := s.readStoredEnd(ctx); err != nil {
+			return err
+		}
+		if !hasGarbage {
+			// The frame of the last release is stored, and names the newest segment.
+			s.confirmedFrom.Store(chain.RecoverableFrom)
+		} else if err := s.commitStep(ctx, indexcmd.RecoveryLogStep{ReleaseGarbage: chain.Newest.Last.Index}); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package metanode
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/rpc"
+	"photostore/internal/meta/logchain"
+)
+
+// maxSegmentAge bounds the time for which an entry has only the copies in the tail files, which nothing repairs.
+const maxSegmentAge = 10 * time.Minute
+
+func (n *leaderTerm) newKeeper() *logchain.Keeper {
+	return logchain.NewKeeper(logchain.KeeperConfig{
+		Index: n.index, Client: n.client, Blobs: n.newBlobStore(n.client), ListMembers: n.group.ListMembers,
+		// A pass of erasure removes the entries that are one interval old from the Raft log.
+		MaxSegmentAge: min(maxSegmentAge, n.erasureInterval/2), Logger: n.logger,
+	})
+}
+
+func (n *node) handleUploadCheckpoint(
+	ctx context.Context, id *recoverylog.CheckpointID,
+) (*recoverylog.CheckpointRef, error) {
+	client := metaclient.New(n.clientConfig)
+	defer client.Close()
+	placementMap, err := client.RefreshMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	diskCount := len(slices.Collect(placementMap.Nodes()))
+	passes, _ := n.handleListErasurePasses(ctx, &rpc.Empty{})
+	_, createdAt := n.index.GetAppliedTime()
+	uploaded, err := logchain.UploadCheckpoint(ctx, n.newBlobStore(client), *id, diskCount, n.group.ExportCheckpoint)
+	uploaded.CreatedAt = createdAt.UnixMilli()
+	if len(*passes) > 0 {
+		uploaded.ErasedUntil = (*passes)[len(*passes)-1].ErasedUntil
+	}
+	return &uploaded, err
+}

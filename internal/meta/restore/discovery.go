@@ -1,0 +1,183 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/index"
+	"photostore/internal/meta/logchain"
+	"photostore/internal/meta/logclient"
+)
+
+const (
+	// discoveryTimeout bounds the wait for the first data node, and for the log nodes that hold the end of the log.
+	discoveryTimeout = 20 * time.Second
+	// announcementPeriod is the time in which every running data node announces itself.
+	announcementPeriod = wire.AnnouncementDelay + 2*wire.AnnouncementInterval
+	pollInterval       = 50 * time.Millisecond
+)
+
+// ErrUnknownEnd means that too few log nodes have answered.
+var ErrUnknownEnd = errors.New("cannot find the end of the recovery log")
+
+// errPrecedesLog means that the backup has a format without a recovery log, and that its disks have none either.
+var errPrecedesLog = errors.New("the cluster never had a recovery log")
+
+// discovery is what a rebuild has learned of the cluster.
+type discovery struct {
+	cluster model.ClusterID
+	// formerMap and formerFormat belong to the backup or checkpoint. formerMap is nil before one is open.
+	formerMap    *ring.Map
+	formerFormat model.Format
+	reader       logchain.Reader
+	// keyedDisks have been asked for their keys.
+	keyedDisks []logchain.Disk
+}
+
+// addIndex takes the keys of a backup, which the disks may hold only under a lost secret.
+func (r *rebuild) addIndex(former *index.Index) {
+	state := former.GetState()
+	r.cluster, r.formerMap, r.formerFormat = state.Cluster, former.GetMap(), state.Format
+	r.reader.Keys = append(r.reader.Keys, former.ListDataKeys()...)
+}
+
+// listDisks prefers the address that a disk has announced to a recorded one.
+func (r *rebuild) listDisks() (disks []logchain.Disk) {
+	addresses := map[model.DiskID]string{}
+	if r.formerMap != nil {
+		for node := range r.formerMap.Nodes() {
+			addresses[node.Disk] = node.Address
+		}
+	}
+	if r.end != nil {
+		for _, node := range slices.Concat(r.end.Nodes.Nodes, r.end.NextNodes.Nodes) {
+			addresses[node.Disk] = node.Address
+		}
+	}
+	for _, announced := range r.ListDisks() {
+		if announced.Cluster == r.cluster {
+			addresses[announced.Disk] = announced.Address
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(addresses)) {
+		disks = append(disks, logchain.Disk{ID: id, Address: addresses[id]})
+	}
+	return disks
+}
+
+func (r *rebuild) refreshDisks(ctx context.Context) {
+	if disks := r.listDisks(); !slices.Equal(disks, r.keyedDisks) {
+		r.reader.Disks, r.keyedDisks = disks, disks
+		r.reader.LoadKeys(ctx)
+	}
+}
+
+func (r *rebuild) waitForCluster(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	for r.cluster == 0 {
+		announced := slices.DeleteFunc(slices.Clone(r.ListDisks()),
+			func(disk wire.DiskAnnouncement) bool { return r.CheckCluster(disk.Cluster) != nil })
+		if len(announced) == 0 {
+			if wait.Sleep(ctx, pollInterval) != nil {
+				return errors.New("no data node of the cluster has contacted the first metadata node; " +
+					"start the data nodes with its address in --meta")
+			}
+			continue
+		}
+		for _, other := range announced {
+			if other.Cluster != announced[0].Cluster {
+				return fmt.Errorf("the data nodes at %s and %s belong to different clusters; stop the wrong one",
+					announced[0].Address, other.Address)
+			}
+		}
+		r.cluster = announced[0].Cluster
+	}
+	return nil
+}
+
+// findEnd sets r.end, and seals the log there if the source has CheckEnd.
+func (r *rebuild) findEnd(ctx context.Context) error {
+	if r.end != nil {
+		return nil
+	}
+	r.OnProgress("searching the data nodes for the end of the recovery log")
+	r.reader.Transport = r.Transport
+	if err := r.waitForCluster(ctx); err != nil {
+		return err
+	}
+	if r.formerMap != nil && r.formerFormat < model.Format5 && r.precedesLog(ctx) {
+		return errPrecedesLog
+	}
+	finder := logclient.Finder{Transport: r.Transport, Cluster: r.cluster, ListAddresses: func() (addresses []string) {
+		for _, disk := range r.listDisks() {
+			addresses = append(addresses, disk.Address)
+		}
+		return addresses
+	}}
+	search := func(find func(context.Context) (*recoverylog.FrameHeader, error)) (*recoverylog.FrameHeader, error) {
+		ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+		defer cancel()
+		end, err := find(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %v", ErrUnknownEnd, err)
+		}
+		return end, nil
+	}
+	end, err := search(finder.ReadEnd)
+	r.end = end
+	if err != nil && r.AcceptsLoss {
+		r.reader.Disks = r.listDisks()
+		if newest, _ := r.reader.FindNewestFrame(ctx, r.cluster); newest != nil {
+			end, err = newest, nil
+		}
+	}
+	if err == nil && r.CheckEnd != nil {
+		if err = r.CheckEnd(ctx, end); err == nil && !r.AcceptsLoss {
+			r.refreshDisks(ctx)
+			finder.ListKeys = func() []model.DataKey { return r.reader.Keys }
+			end, err = search(finder.SealEnd)
+		}
+	}
+	r.end = end
+	return err
+}
+
+// precedesLog reports whether every data node that the backup has as up answers, and none that answers has a frame.
+func (r *rebuild) precedesLog(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, announcementPeriod)
+	defer cancel()
+	for ctx.Err() == nil {
+		r.reader.Disks = r.listDisks()
+		newest, answered := r.reader.FindNewestFrame(ctx, r.cluster)
+		isSilent := func(node *ring.Node) bool {
+			return !node.Health.IsDown && node.State != ring.NodeRetired && !slices.Contains(answered, node.Disk)
+		}
+		if newest != nil || !slices.ContainsFunc(slices.Collect(r.formerMap.Nodes()), isSilent) {
+			return newest == nil
+		}
+		_ = wait.Sleep(ctx, pollInterval) // The loop ends with ctx.
+	}
+	return false
+}
+
+// retryWithMoreDisks repeats read after logchain.ErrGap for as long as further disks appear.
+func (r *rebuild) retryWithMoreDisks(ctx context.Context, read func() error) error {
+	for hasWaited := false; ; hasWaited = true {
+		r.refreshDisks(ctx)
+		err := read()
+		if !errors.Is(err, logchain.ErrGap) || (!hasWaited && wait.Sleep(ctx, announcementPeriod) != nil) ||
+			slices.Equal(r.reader.Disks, r.listDisks()) {
+			return err
+		}
+	}
+}

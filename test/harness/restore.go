@@ -1,0 +1,29 @@
+package harness
+
+import (
+	"errors"
+
+	"photostore/internal/cluster/statusapi"
+)
+
+// WaitUntilRecoverable returns once `photostore restore` would rebuild the exact index.
+func (c *Cluster) WaitUntilRecoverable() {
+	c.t.Helper()
+	c.WaitForStatus(func(status *statusapi.Status) error {
+		if !status.IsRecoverable {
+			return errors.New("the cluster is not recoverable")
+		}
+		return nil
+	})
+}
+
+// WipeMetadata kills every metadata node, and starts it again on an empty directory.
+func (c *Cluster) WipeMetadata() {
+	c.t.Helper()
+	names := c.ListNames(RoleMeta)
+	c.Kill(names...)
+	for _, name := range names {
+		c.Wipe(name)
+	}
+	c.Start(names...)
+}
