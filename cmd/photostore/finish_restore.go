@@ -10,31 +10,28 @@ import (
 	"slices"
 
 	"photostore/internal/cluster/metaclient"
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/ops/fsck"
-	"photostore/internal/ops/indexread"
 	"photostore/internal/ops/salvage"
 )
 
-const openInstructions = "Next, repeat the revocations of access keys, the deletes and the changes to ACLs and\n" +
-	"buckets that the restored index lacks. `photostore open --key ID` admits your own key for that.\n" +
-	"Then let all clients in with `photostore open`."
+const openInstructions = "Next, copy the uploads that you need from the salvaged buckets, and repeat the revocations\n" +
+	"of access keys, the deletes and the changes to ACLs and buckets that the restored index lacks.\n" +
+	"`photostore open --key ID` admits your own key for that. Then let all clients in with `photostore open`."
 
 type finishRestoreCommand struct {
 	adminFlags
 	searchFlags
 	Force          bool   `help:"Continue although the data nodes that do not answer may hold every copy of some objects."`
-	Report         string `type:"path" placeholder:"FILE" help:"Append a line for each salvaged upload and each dropped version: its outcome, a tab and BUCKET/KEY."`
+	Report         string `type:"path" placeholder:"FILE" help:"Append a line for each dropped version: the word dropped, a tab and BUCKET/KEY."`
 	DiscardUploads int64  `placeholder:"COUNT" help:"Give up the uploads that cannot be salvaged, if there are exactly this many."`
 }
 
 type finishRestoreReport struct {
-	Salvage  *salvage.Report         `json:"salvage"`
-	CopyBack *salvage.CopyBackReport `json:"copy_back"`
-	Dropped  *salvage.DropReport     `json:"dropped"`
-	IsClosed bool                    `json:"closed"`
+	Salvage  *salvage.Report     `json:"salvage"`
+	Dropped  *salvage.DropReport `json:"dropped"`
+	IsClosed bool                `json:"closed"`
 }
 
 func (c *finishRestoreCommand) Run(ctx context.Context) error {
@@ -63,9 +60,7 @@ func (c *finishRestoreCommand) Run(ctx context.Context) error {
 	if salvage.IsNeeded(status) {
 		err = c.runSteps(ctx, client, status, output, listing, &report)
 	} else {
-		// `salvage` and `collection on` end a restore without copying back.
-		fmt.Fprintln(output, "No disk holds uploads that a restore has taken from the index.")
-		report.CopyBack, err = copyBackUnlessRolledBack(ctx, client, output, listing)
+		fmt.Fprintln(output, "No disk holds uploads that a restore has taken from the index. Nothing is left to do.")
 	}
 	if err := errors.Join(err, listing.Close()); err != nil {
 		return fmt.Errorf("%w; `photostore finish-restore` continues where it stopped", err)
@@ -80,21 +75,11 @@ func (c *finishRestoreCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// runSteps copies back before it drops. An edit of an object without bytes then still finds that its key
-// existed, and whether it was public.
+// runSteps drops before it salvages, so that the remaining blobs of a dropped version are exported too.
 func (c *finishRestoreCommand) runSteps(
 	ctx context.Context, client *metaclient.Client, status *statusapi.Status, output, listing io.Writer,
 	report *finishRestoreReport,
 ) (err error) {
-	if err := waitForFormat(ctx, client, model.NewestFormat); err != nil {
-		return err
-	}
-	if report.Salvage, err = c.salvageUploads(ctx, client, output); err != nil {
-		return err
-	}
-	if report.CopyBack, err = copyBackUnlessRolledBack(ctx, client, output, listing); err != nil {
-		return err
-	}
 	if status.Settings.NeedsSalvage {
 		report.Dropped, err = runDropLost(ctx, client, salvage.DropOptions{
 			IgnoresUnreachableNodes: c.Force, OnVersion: func(version fsck.LostVersion) error {
@@ -107,14 +92,15 @@ func (c *finishRestoreCommand) runSteps(
 		}
 		fmt.Fprintf(output, "Dropped %d versions and %d unfinished uploads whose bytes are on no disk.\n",
 			report.Dropped.VersionCount, report.Dropped.UploadCount)
-		report.Salvage.ExcludeNodes(report.Dropped.UnansweredNodes)
-		if report.Dropped.RemainingBlobCount > 0 {
-			fmt.Fprintln(output, "Some of them lack only a part of their bytes, which a late disk may have.")
-			if report.Salvage, err = c.salvageUploads(ctx, client, output); err != nil {
-				return err
-			}
-		}
-	} else if !status.Settings.CollectionEnabled {
+	}
+	if report.Salvage, err = c.runSalvage(ctx, client, newObjectStore(client).writeVersion); err != nil {
+		return err
+	}
+	writeSalvageReport(output, report.Salvage)
+	if err := checkSalvageReport(report.Salvage, c.Force, c.DiscardUploads); err != nil {
+		return err
+	}
+	if !status.Settings.NeedsSalvage && !status.Settings.CollectionEnabled {
 		return errors.New("the late disks are salvaged, but an operator has turned collection off; " +
 			"run `photostore collection on`")
 	}
@@ -128,37 +114,6 @@ func (c *finishRestoreCommand) runSteps(
 	}
 	fmt.Fprintln(output, "Garbage collection is on.")
 	return nil
-}
-
-// copyBackUnlessRolledBack returns a nil report after `restore --until`.
-func copyBackUnlessRolledBack(
-	ctx context.Context, client *metaclient.Client, output, listing io.Writer,
-) (*salvage.CopyBackReport, error) {
-	history, settings, _, err := indexread.ReadRestores(ctx, client)
-	if err != nil {
-		return nil, err
-	}
-	if history.GetChain(settings.InterruptedRestoreCount).HasKind(model.RestoreRollback) {
-		fmt.Fprintln(output, "No salvaged upload is copied back, since it may be the mistake that --until undid.\n"+
-			"Delete any that are, and then run `photostore copy-back`.")
-		return nil, nil
-	}
-	report, err := runCopyBack(ctx, client, salvage.CopyBackOptions{}, listing)
-	if err == nil {
-		writeCopyBackReport(output, report)
-	}
-	return report, err
-}
-
-func (c *finishRestoreCommand) salvageUploads(
-	ctx context.Context, client *metaclient.Client, output io.Writer,
-) (*salvage.Report, error) {
-	report, err := c.runSalvage(ctx, client, newObjectStore(client))
-	if err != nil {
-		return nil, err
-	}
-	writeSalvageReport(output, report)
-	return report, checkSalvageReport(report, c.Force, c.DiscardUploads)
 }
 
 // waitForDataNodes returns a status for which every running data node has had time to report.

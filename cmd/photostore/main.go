@@ -49,11 +49,10 @@ type commandLine struct {
 	Member        memberCommand        `cmd:"" help:"List, add and remove metadata nodes, and move leadership."`
 	Backup        backupCommand        `cmd:"" help:"Write a consistent copy of the index to a directory, once or continuously."`
 	RecoveryKey   recoveryKeyCommand   `cmd:"" help:"Generate the key to which backups are encrypted."`
-	Restore       restoreCommand       `cmd:"" help:"Create the metadata group from a backup."`
-	FinishRestore finishRestoreCommand `cmd:"" help:"After a restore, salvage and copy back newer uploads, drop objects without bytes, and turn collection on."`
-	Open          openCommand          `cmd:"" help:"Let clients into a restored cluster."`
-	Salvage       salvageCommand       `cmd:"" help:"After a restore, rebuild the uploads that the index lacks from the data disks."`
-	CopyBack      copyBackCommand      `cmd:"" help:"Move salvaged uploads into their original buckets."`
+	Restore       restoreCommand       `cmd:"" help:"Rebuild the exact index from the data nodes, after the loss of the metadata group."`
+	FinishRestore finishRestoreCommand `cmd:"" help:"After restore --accept-loss, drop objects without bytes, salvage newer uploads, and turn collection on."`
+	Open          openCommand          `cmd:"" help:"After restore --accept-loss, let clients in."`
+	Salvage       salvageCommand       `cmd:"" help:"After restore --accept-loss, export the uploads that the index lacks to separate buckets."`
 	Undo          undoCommand          `cmd:"" help:"Return a versioned bucket or a prefix to its state at an earlier time."`
 	CheckErased   checkErasedCommand   `cmd:"" help:"Tell whether everything that was deleted before a time has left every disk."`
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strconv"
 	"text/tabwriter"
 	"time"
 
@@ -54,4 +55,13 @@ func (c *objectLocateCommand) Run(ctx context.Context) error {
 		}
 	}
 	return table.Flush()
+}
+
+// formatObjectName returns BUCKET/KEY, as a quoted Go string if it has unprintable characters or quotes.
+func formatObjectName(bucket, key string) string {
+	name := bucket + "/" + key
+	if quoted := strconv.Quote(name); quoted != `"`+name+`"` {
+		return quoted
+	}
+	return name
 }

@@ -15,7 +15,6 @@ import (
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/archive"
 	"photostore/internal/meta/consensus"
-	"photostore/internal/ops/salvage"
 )
 
 // nodeStartTimeout allows for a node that was started just before the command.
@@ -192,6 +191,6 @@ func (c *restoreCommand) reportLosses(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	_, err = printLosses(ctx, &salvage.RepairFinder{Client: client, Restored: client}, c.getReportOutput())
+	_, err = printLosses(ctx, client, c.getReportOutput())
 	return err
 }

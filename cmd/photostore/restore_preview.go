@@ -16,7 +16,6 @@ import (
 	"photostore/internal/meta/archive"
 	"photostore/internal/meta/index"
 	"photostore/internal/ops/fsck"
-	"photostore/internal/ops/salvage"
 )
 
 // lossReport says which versions of a restored index have lost their bytes.
@@ -24,35 +23,20 @@ type lossReport struct {
 	LogIndex         model.LogIndex `json:"log_index"`
 	VersionCount     int64          `json:"versions"`
 	LostCount        int            `json:"without_bytes"`
-	RepairableCount  int            `json:"repairable"`
-	UnknownCount     int            `json:"unknown"`
 	UnreachableNodes []string       `json:"unreachable_nodes"`
 }
 
-// printLosses lists the versions without bytes on output, and closes finder.
-func printLosses(ctx context.Context, finder *salvage.RepairFinder, output *os.File) (report lossReport, err error) {
-	defer func() { err = errors.Join(err, finder.Close()) }()
+// printLosses lists the versions of restored without bytes on output.
+func printLosses(ctx context.Context, restored fsck.Index, output *os.File) (report lossReport, err error) {
 	printProgress := newProgressPrinter()
-	err = fsck.WalkLosses(ctx, finder.Restored, func(versionCount int64) {
+	err = fsck.WalkLosses(ctx, restored, func(versionCount int64) {
 		report.VersionCount = versionCount
 		printProgress("looked for the bytes of %d versions", versionCount)
 	}, func(losses fsck.Losses) error {
 		for _, version := range losses.Versions {
-			repair, err := finder.FindRepair(ctx, version, losses.UnansweredNodes)
-			if err != nil {
-				return fmt.Errorf("search the disks for later copies: %w", err)
-			}
-			name := formatObjectName(version.Bucket, version.Object.Key)
-			switch {
-			case repair.IsFound:
-				report.RepairableCount++
-			case repair.ReadError != nil:
-				report.UnknownCount++
-				fmt.Fprintf(output, "unknown: %s, version %s: %v\n", name, version.VersionID, repair.ReadError)
-			default:
-				report.LostCount++
-				fmt.Fprintf(output, "no bytes: %s, version %s\n", name, version.VersionID)
-			}
+			report.LostCount++
+			fmt.Fprintf(output, "no bytes: %s, version %s\n",
+				formatObjectName(version.Bucket, version.Object.Key), version.VersionID)
 		}
 		report.UnreachableNodes = slices.Sorted(maps.Keys(losses.UnreachableNodes))
 		return nil
@@ -62,14 +46,6 @@ func printLosses(ctx context.Context, finder *salvage.RepairFinder, output *os.F
 	}
 	fmt.Fprintf(output, "%d of the %d versions in that state no longer have their bytes.\n",
 		report.LostCount, report.VersionCount)
-	if report.RepairableCount > 0 {
-		fmt.Fprintf(output, "`photostore finish-restore` repairs %d other versions from later copies.\n",
-			report.RepairableCount)
-	}
-	if report.UnknownCount > 0 {
-		fmt.Fprintf(output, "%d other versions may have lost them: their later copies, if any, are unreadable.\n",
-			report.UnknownCount)
-	}
 	if len(report.UnreachableNodes) > 0 {
 		fmt.Fprintf(output, "These data nodes did not answer, and may still hold some: %s.\n",
 			strings.Join(report.UnreachableNodes, ", "))
@@ -107,12 +83,10 @@ func (c *restoreCommand) previewRestore(ctx context.Context, recoveryKey *archiv
 	err = source.UseIndex(ctx, index.Config{Directory: scratchDirectory}, func(rebuilt *index.Index) (err error) {
 		local := localIndex{rebuilt, rebuilt.GetMap(), client.GetTransport()}
 		// A running cluster knows where the blobs have moved since.
-		current, refreshErr := client.RefreshMap(ctx)
-		if refreshErr == nil {
+		if current, err := client.RefreshMap(ctx); err == nil {
 			local.placementMap = current
 		}
-		finder := &salvage.RepairFinder{Client: client, Restored: local, IsClusterDown: refreshErr != nil}
-		report, err = printLosses(ctx, finder, c.getReportOutput())
+		report, err = printLosses(ctx, local, c.getReportOutput())
 		report.LogIndex = rebuilt.GetPosition().Index
 		return err
 	})

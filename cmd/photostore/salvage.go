@@ -22,14 +22,14 @@ type searchFlags struct {
 }
 
 func (f *searchFlags) runSalvage(
-	ctx context.Context, client *metaclient.Client, writer salvage.Writer,
+	ctx context.Context, client *metaclient.Client, writeVersion salvage.WriteFunc,
 ) (*salvage.Report, error) {
 	if err := checkTransferCount(f.Concurrency); err != nil {
 		return nil, err
 	}
 	printProgress := newProgressPrinter()
 	return salvage.Run(ctx, client, salvage.Options{
-		Writer: writer, Concurrency: f.Concurrency, WorkDirectory: f.WorkDir,
+		WriteVersion: writeVersion, Concurrency: f.Concurrency, WorkDirectory: f.WorkDir,
 		OnProgress: func(progress salvage.Progress) {
 			printProgress("searched %.0f%% of the disks, handled %d uploads",
 				100*progress.ScannedShare, progress.UploadCount)
@@ -52,17 +52,14 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 	if status, err := requestStatus(ctx, client); err != nil {
 		return err
 	} else if !salvage.IsNeeded(status) {
-		return errors.New("salvage works only between `photostore restore` or `photostore init --adopt` and " +
-			"`photostore collection on`")
+		return errors.New("salvage works only between `photostore restore --accept-loss` or " +
+			"`photostore init --adopt` and `photostore collection on`")
 	}
-	var writer salvage.Writer
+	var writeVersion salvage.WriteFunc
 	if !c.DryRun {
-		if err := waitForSalvageFormat(ctx, client); err != nil {
-			return err
-		}
-		writer = newObjectStore(client)
+		writeVersion = newObjectStore(client).writeVersion
 	}
-	report, err := c.runSalvage(ctx, client, writer)
+	report, err := c.runSalvage(ctx, client, writeVersion)
 	if err != nil {
 		return err
 	}
@@ -70,21 +67,12 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 		err = printJSON(report)
 	} else {
 		writeSalvageReport(os.Stdout, report)
-		fmt.Println("Next, run `photostore finish-restore`, which copies the uploads back and turns collection on.")
+		fmt.Println("Next, run `photostore finish-restore`, which turns collection on.")
 	}
 	if err == nil && !c.DryRun && (report.UnsalvagedCount > 0 || report.MayMissUploads) {
 		return errors.New("the salvage is incomplete; remove the causes above, and run it again")
 	}
 	return err
-}
-
-// waitForSalvageFormat waits until the copy of an empty object gets a blob, without which the next restore loses it.
-// Format 1 needs no wait: the disks have no empty object of that format, and salvage.Run refuses later uploads.
-func waitForSalvageFormat(ctx context.Context, client *metaclient.Client) error {
-	if state, err := client.RefreshState(ctx); err != nil || state.Format < model.Format2 {
-		return err
-	}
-	return waitForFormat(ctx, client, model.NewestFormat)
 }
 
 func writeSalvageReport(output io.Writer, report *salvage.Report) {

@@ -255,7 +255,6 @@ func (r *recoveryRun) restoreArchive(earliest, latest time.Time, arguments ...st
 // finishRestore requires that no deleted object returns, and that the mirror destroys nothing before it is accepted.
 func (r *recoveryRun) finishRestore(cut time.Duration, buckets ...string) {
 	r.cluster.Run("finish-restore")
-	r.cluster.Run("copy-back", "--absent-keys")
 	etags := map[string]string{}
 	for _, bucket := range buckets {
 		listed, err := harness.ListETags(r.t.Context(), r.cluster.NewS3Client("gateway-1"), bucket, "")

@@ -18,8 +18,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/cluster/wire"
-	"photostore/internal/meta/consensus"
 	"photostore/test/harness"
 )
 
@@ -49,15 +47,6 @@ func startArchivedCluster(t *testing.T, metaNodeCount int) *archivedCluster {
 
 func (c *archivedCluster) startFollower() {
 	c.follower = c.StartBackupFollower(c.directory, "--encrypt-to", c.recoveryKey+".pub")
-}
-
-func (c *archivedCluster) wipeMetadata() {
-	names := c.ListNames(harness.RoleMeta)
-	c.Kill(names...)
-	for _, name := range names {
-		c.Wipe(name)
-	}
-	c.Start(names...)
 }
 
 func (c *archivedCluster) restoreArchive(arguments ...string) string {
@@ -157,7 +146,7 @@ func TestRestoredIndexIsAPrefixOfTheHistory(t *testing.T) {
 	c.WaitUntilArchived(c.directory)
 	waitForMutations()
 	isStopped.Store(true)
-	c.wipeMetadata()
+	c.WipeMetadata()
 	clients.Wait()
 
 	require.Contains(t, c.restoreArchive("--open"), "finish-restore")
@@ -217,7 +206,7 @@ func TestRestoreUntilATimeBeforeAMistake(t *testing.T) {
 
 	const expectedLoss = "no bytes: photos/collected, version null\n1 of the 4 versions"
 	require.Contains(t, c.restoreArchive(until, "--dry-run"), expectedLoss)
-	c.wipeMetadata()
+	c.WipeMetadata()
 	require.Contains(t, c.TryRun("restore", "--accept-loss", c.directory).Stderr, "pass --recovery-key")
 	require.Regexp(t, "(?s)^"+expectedLoss+".*finish-restore", c.restoreArchive(until))
 	require.NotContains(t, c.ReadLog("meta-1"), "AGE-SECRET-KEY")
@@ -230,37 +219,10 @@ func TestRestoreUntilATimeBeforeAMistake(t *testing.T) {
 	kept["new"] = c.bucket.PutRandomObject("new", 1000)
 	c.WaitUntilArchived(c.directory)
 	c.stopFollower()
-	c.wipeMetadata()
+	c.WipeMetadata()
 	c.restoreArchive("--open")
 	c.WaitForReadiness("gateway-1")
 	c.bucket.RequireObjects(kept)
-}
-
-func TestInterruptedRestoreUntilDoesNotCopyTheMistakeBack(t *testing.T) {
-	t.Parallel()
-	c := startArchivedCluster(t, 1)
-	original := c.bucket.PutRandomObject("photo", 1000)
-	c.bucket.PutRandomObject("other", 1000)
-	until := time.Now().UnixMicro()
-	c.bucket.PutRandomObject("photo", 10)
-	c.WaitUntilArchived(c.directory)
-	c.wipeMetadata()
-
-	// This is the only call of a command that is interrupted while the other members download the index.
-	recoveryKey, err := os.ReadFile(c.recoveryKey)
-	require.NoError(t, err)
-	address := c.GetNode("meta-1").Address
-	_, err = consensus.CallStartingNode(t.Context(), c.ConnectMetadata().GetTransport(), wire.MethodRestore, address,
-		&wire.RestoreRequest{
-			Addresses: []string{address}, Directory: c.directory, Until: &until,
-			RecoveryKey: wire.SecretText(recoveryKey),
-		}, time.Minute)
-	require.NoError(t, err)
-
-	c.Run("finish-restore")
-	c.Run("open")
-	c.WaitForReadiness("gateway-1")
-	c.bucket.RequireObject("photo", original)
 }
 
 func (c *archivedCluster) stopFollower() {
@@ -302,7 +264,7 @@ func TestFollowerContinuesAfterDamageAndWithANewKey(t *testing.T) {
 	expected["new key"] = c.bucket.PutRandomObject("new key", 1000)
 	c.startFollower()
 	c.WaitUntilArchived(c.directory)
-	c.wipeMetadata()
+	c.WipeMetadata()
 	c.restoreArchive("--open")
 	c.WaitForReadiness("gateway-1")
 	c.bucket.RequireObjects(expected)
@@ -320,7 +282,7 @@ func TestRestoreReportsThatTheArchiveEndsBeforeTheGivenTime(t *testing.T) {
 	require.NotContains(t, c.restoreArchive("--dry-run"), expected)
 	require.NotContains(t, c.restoreArchive(coveredUntil, "--dry-run"), expected)
 	require.Contains(t, c.restoreArchive(lateUntil, "--dry-run"), expected)
-	c.wipeMetadata()
+	c.WipeMetadata()
 	require.Contains(t, c.restoreArchive(lateUntil), expected)
 }
 

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -55,25 +56,16 @@ func (c *testCluster) takeBackup() (directory string) {
 	return directory
 }
 
-func (c *testCluster) wipeMembers() {
-	members := c.ListNames(harness.RoleMeta)
-	c.Kill(members...)
-	for _, name := range members {
-		c.Wipe(name)
-	}
-	c.Start(members...)
-}
-
 func (c *testCluster) restoreBackup(directory string) {
-	c.wipeMembers()
+	c.WipeMetadata()
 	c.Run("restore", "--accept-loss", "--open", directory)
 	c.WaitUntilSettled()
 	c.WaitForReadiness("gateway-1")
 }
 
-// runDrill loses the index, and runs the three commands of a restore.
+// runDrill loses the index, and runs the three commands of a restore that accepts a loss.
 func (c *testCluster) runDrill(backup string) {
-	c.wipeMembers()
+	c.WipeMetadata()
 	c.Run("restore", "--accept-loss", backup)
 	c.Run("finish-restore")
 	c.Run("open")
@@ -82,7 +74,7 @@ func (c *testCluster) runDrill(backup string) {
 
 // adoptDisks loses the index, and creates an empty one for the running data nodes with the given names.
 func (c *testCluster) adoptDisks(names ...string) {
-	c.wipeMembers()
+	c.WipeMetadata()
 	var output string
 	harness.WaitUntil(c.t, func() error {
 		result := c.TryRun("init", "--json", "--gc-grace=4s", "--adopt", c.GetNode(names[0]).Address,
@@ -201,4 +193,37 @@ func (c *testCluster) rotateDataKey() {
 	c.Run("data-key", "rotate", "--now")
 	_, err := c.photos.Client.HeadBucket(c.t.Context(), &s3.HeadBucketInput{Bucket: &c.photos.Name})
 	require.NoError(c.t, err)
+}
+
+func (c *testCluster) putText(bucket *harness.Bucket, key, text string, acl types.ObjectCannedACL) (versionID *string) {
+	output, err := bucket.Client.PutObject(c.t.Context(),
+		&s3.PutObjectInput{Bucket: &bucket.Name, Key: &key, Body: strings.NewReader(text), ACL: acl})
+	require.NoError(c.t, err)
+	return output.VersionId
+}
+
+func (c *testCluster) getAnonymousStatus(path string) int {
+	response, err := http.Get("http://" + c.GetNode("gateway-1").Address + "/" + path)
+	require.NoError(c.t, err)
+	require.NoError(c.t, response.Body.Close())
+	return response.StatusCode
+}
+
+// startLateDisks starts data nodes after a restore has been finished, and gives them time to collect.
+func (c *testCluster) startLateDisks(names ...string) {
+	c.Start(names...)
+	c.WaitForStatus(func(status *statusapi.Status) error {
+		for _, advice := range status.Advice {
+			if strings.HasPrefix(advice.Problem, strings.Join(names, ", ")+": missed the salvage") {
+				return nil
+			}
+		}
+		return fmt.Errorf("the advice is %+v", status.Advice)
+	})
+	c.WaitForGracePeriods(2)
+}
+
+// startUnreplicatedCluster keeps one copy of each blob, so the blobs of an object lie on disjoint disks.
+func startUnreplicatedCluster(t *testing.T, dataNodeCount int) *testCluster {
+	return startClusterWithOptions(t, harness.Options{MetaNodeCount: 1, DataNodeCount: dataNodeCount, ReplicaCount: 1})
 }

@@ -2,12 +2,8 @@ package salvage
 
 import (
 	"encoding/json"
-	"fmt"
 	"maps"
 	"net/http"
-	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -68,16 +64,6 @@ func TestEveryLossInTheRecoveryTable(t *testing.T) {
 			require.Equal(t, 1, c.RunFsck("--deep").Dangling)
 			require.NoError(t, c.photos.DeleteObject(t.Context(), "lost"))
 		}},
-		{"metadata majority", func([]byte) {
-			survivor, backup := c.GetStatus().Leader, filepath.Join(t.TempDir(), "survivor")
-			c.Kill(slices.DeleteFunc(c.ListNames(harness.RoleMeta), func(name string) bool {
-				return name == survivor
-			})...)
-			c.Run("backup", "--allow-stale", "--meta", c.GetNode(survivor).Address, backup)
-			c.restoreBackup(backup)
-			c.runSalvage(0)
-			c.Run("collection", "on")
-		}},
 	} {
 		t.Log("lost:", row.name)
 		maps.Copy(objects, c.putUnderNewKey(row.name))
@@ -87,31 +73,6 @@ func TestEveryLossInTheRecoveryTable(t *testing.T) {
 		c.WaitUntilSettled()
 		c.photos.RequireObjects(objects)
 		c.Run("data-key", "sync")
-	}
-}
-
-// A member that has crashed can have applied less than it had acknowledged.
-func TestSalvageRecoversWhatACrashedSurvivorHadNotApplied(t *testing.T) {
-	c := startClusterWithMembers(t, 3, 3)
-	objects, backup := c.putUnderNewKey("photo"), filepath.Join(t.TempDir(), "survivor")
-	maps.Copy(objects, c.putUnderNewKey("newest"))
-	c.Kill(c.ListNames(harness.RoleMeta)...)
-	c.Start("meta-1")
-	harness.WaitUntil(t, func() error {
-		if result := c.TryRun("backup", "--allow-stale",
-			"--meta", c.GetNode("meta-1").Address, backup); result.ExitCode != 0 {
-			return fmt.Errorf("%+v", result)
-		}
-		return nil
-	})
-	c.restoreBackup(backup)
-	c.runSalvage(0)
-	for key, content := range objects {
-		bucket := c.photos
-		if _, err := bucket.GetObject(t.Context(), key); harness.GetHTTPStatus(err) == http.StatusNotFound {
-			bucket = c.openBucket("salvaged-photos")
-		}
-		bucket.RequireObject(key, content)
 	}
 }
 
@@ -134,36 +95,6 @@ func TestOverwrittenObjectIsReadUnderItsOlderKey(t *testing.T) {
 	})
 	require.NoError(t, err)
 	c.photos.RequireObject("photo0", original["photo0"])
-}
-
-func TestWritesOfADiscardedHistoryAreSalvaged(t *testing.T) {
-	c := startCluster(t, 3)
-	kept := c.putUnderNewKey("kept")
-	c.Terminate("meta-1")
-	oldDisk := c.SnapshotDisk("meta-1")
-	c.Start("meta-1")
-	c.WaitForReadiness("meta-1")
-	discarded := c.putUnderNewKey("discarded")
-
-	c.RollBackDisk("meta-1", oldDisk)
-	c.Start("meta-1")
-	c.waitForFence()
-	c.Run("member", "resolve", "--open", "meta-1")
-	c.WaitUntilSettled()
-	c.WaitForReadiness("gateway-1")
-	require.Contains(t, c.TryRun("collection", "on").Stderr, "would delete 3 uploads")
-	c.runSalvage(0)
-	c.photos.RequireObjects(kept)
-	c.openBucket("salvaged-photos").RequireObjects(discarded)
-}
-
-func (c *testCluster) waitForFence() {
-	harness.WaitUntil(c.t, func() error {
-		if history := c.TryRun("member", "history").Stdout; !strings.Contains(history, "fenced") {
-			return fmt.Errorf("no member is fenced: %s", history)
-		}
-		return nil
-	})
 }
 
 // useAccessKey makes later S3 clients use the key in the JSON output of a command.

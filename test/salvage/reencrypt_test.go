@@ -58,7 +58,7 @@ func TestReencryptionChangesNothingThatClientsSeeAndSurvivesARestore(t *testing.
 	upload.uploadPart(2, minPartSize)
 	upload.completeUpload(1, 2)
 	describeBuckets := func() []any { return append(c.describeVersions(c.photos), c.describeVersions(versioned)...) }
-	expected, backup := describeBuckets(), c.takeBackup()
+	expected := describeBuckets()
 
 	formerKey := c.listDataKeys()[0]["id"].(string)
 	c.rotateDataKey()
@@ -70,10 +70,10 @@ func TestReencryptionChangesNothingThatClientsSeeAndSurvivesARestore(t *testing.
 	require.Equal(t, expected, describeBuckets())
 	require.Equal(t, http.StatusOK, c.getAnonymousStatus("photos/public"))
 
-	// The backup names only the former blobs, which have been collected.
-	c.wipeMembers()
-	c.Run("restore", "--accept-loss", "--open", backup)
-	require.Contains(t, c.Run("finish-restore"), "Dropped 0 versions")
+	c.WaitUntilRecoverable()
+	c.WipeMetadata()
+	c.Run("restore")
+	c.WaitForReadiness("gateway-1")
 	require.Equal(t, expected, describeBuckets())
 }
 

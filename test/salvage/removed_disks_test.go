@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestUploadsReturnAfterAllButOneOfTheirDisksWereReplaced(t *testing.T) {
+func TestUploadsAreExportedAfterAllButOneOfTheirDisksWereReplaced(t *testing.T) {
 	c := startCluster(t, 3)
 	backup := c.takeBackup()
 	objects := c.photos.PutRandomObjects("photo", 10, 100)
@@ -14,7 +14,7 @@ func TestUploadsReturnAfterAllButOneOfTheirDisksWereReplaced(t *testing.T) {
 	c.Wipe("data-1")
 	c.Wipe("data-2")
 	c.Start("data-1", "data-2")
-	c.wipeMembers()
+	c.WipeMetadata()
 	c.Run("restore", "--accept-loss", backup)
 	c.WaitForReadiness("data-1", "data-2")
 	c.WaitUntilSettled()
@@ -23,7 +23,7 @@ func TestUploadsReturnAfterAllButOneOfTheirDisksWereReplaced(t *testing.T) {
 	c.Run("finish-restore")
 	c.Run("open")
 	c.WaitForReadiness("gateway-1")
-	c.photos.RequireObjects(objects)
+	c.openBucket("salvaged-photos").RequireObjects(objects)
 }
 
 func TestNoDiskIsGivenUpBeforeTheRestoreIsFinished(t *testing.T) {
@@ -39,4 +39,18 @@ func TestNoDiskIsGivenUpBeforeTheRestoreIsFinished(t *testing.T) {
 
 	c.Run("finish-restore")
 	c.Run("node", "forget", "data-4")
+}
+
+func TestDownNodeIsNotCalledSafeToSwitchOffBeforeItIsSearched(t *testing.T) {
+	c := startCluster(t, 4)
+	backup := c.takeBackup()
+	c.photos.PutRandomObjects("photo", 20, 100)
+	c.Kill("data-4")
+	c.WipeMetadata()
+	c.Run("restore", "--accept-loss", backup)
+	c.WaitForState("data-4", "down")
+	result := c.TryRun("node", "retire", "--wait", "data-4")
+	require.Contains(t, result.Stderr, "no salvage has searched it")
+	require.Equal(t, 1, result.ExitCode)
+	require.NotContains(t, result.Stdout, "safe to switch off")
 }

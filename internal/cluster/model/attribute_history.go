@@ -122,6 +122,23 @@ func (o *Object) ReplaceAttributes(attributes Attributes, removedAt int64) {
 	o.Attributes = attributes
 }
 
+// RecordRemovedHeaders counts a header of formerAttributes that o lacks as a removed sealed tag, because the blobs
+// hold it too. It was removed at removedAt or later.
+func (o *Object) RecordRemovedHeaders(formerAttributes Attributes, removedAt int64) {
+	if !o.History.HasRemovedSealedTag() && !o.Attributes.Includes(Attributes{Headers: formerAttributes.Headers}) {
+		o.History = new(*cmp.Or(o.History, &AttributeHistory{}))
+		o.History.SealedTagRemovedAt = removedAt
+	}
+}
+
+// Includes reports whether a has every header and every tag of other.
+func (a Attributes) Includes(other Attributes) bool {
+	includesAll := func(superset, subset []Pair) bool {
+		return !slices.ContainsFunc(subset, func(pair Pair) bool { return !slices.Contains(superset, pair) })
+	}
+	return includesAll(a.Headers, other.Headers) && includesAll(a.Tags, other.Tags)
+}
+
 // RecordSealedTags follows a replacement of the version's blobs by ones that hold sealedTags.
 func (o *Object) RecordSealedTags(sealedTags []Pair) {
 	if o.History != nil || !slices.Equal(sealedTags, o.Attributes.Tags) {

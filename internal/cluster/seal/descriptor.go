@@ -16,6 +16,8 @@ const (
 
 // Descriptor is stored with a sealed blob, and tells salvage which object the blob belongs to when
 // the index does not. It is sealed too, because attributes can be as private as the photo.
+//
+// Releases 0.3.0 and 0.4.0 wrote further fields, whose numbers stay reserved: 9 to 18, 55 to 59 and 171.
 type Descriptor struct {
 	// WrittenAt is in microseconds since the Unix epoch, by the gateway's clock.
 	WrittenAt int64         `cbor:"1,keyasint"`
@@ -32,39 +34,6 @@ type Descriptor struct {
 	// Bit n of its CompletedParts, a big-endian integer, is set if the object contains part n.
 	PartNumber     int    `cbor:"7,keyasint,omitempty"`
 	CompletedParts []byte `cbor:"8,keyasint,omitempty"`
-	// IfMatch and IfAbsent are the request's preconditions. The index may have refused it because of them.
-	IfMatch  string `cbor:"55,keyasint,omitempty"`
-	IfAbsent bool   `cbor:"56,keyasint,omitempty"`
-	// ResealedVersion is zero unless the blob re-encrypts that version, which has the time FirstWrittenAt.
-	ResealedVersion model.VersionID `cbor:"57,keyasint,omitempty"`
-	FirstWrittenAt  int64           `cbor:"58,keyasint,omitempty"`
-	// IsSalvageCopy means that salvage wrote the blob, so its metadata describes the client's upload.
-	IsSalvageCopy bool `cbor:"59,keyasint,omitempty"`
-	// RequestAge is how many milliseconds before WrittenAt the request of an object's last blob had arrived.
-	RequestAge int64 `cbor:"9,keyasint,omitempty"`
-	// OverdueTime is how many milliseconds before WrittenAt that request's deadline had passed (invariant I6).
-	// It cannot have taken effect after a request that arrived since. With ResealedVersion, it is how many
-	// milliseconds before FirstWrittenAt a version with a raised date was written.
-	OverdueTime int64 `cbor:"10,keyasint,omitempty"`
-	// RecordsFailure means that the gateway stores a further blob if the request fails. That blob has no content,
-	// the same Transfer, and the request's error as its Failure. Both fields need model.Format4.
-	RecordsFailure bool       `cbor:"11,keyasint,omitempty"`
-	Failure        model.Code `cbor:"12,keyasint,omitempty"`
-	// ReplacedSalt is set with ResealedVersion, and is the salt of that version's first blob before any
-	// re-encryption.
-	ReplacedSalt []byte `cbor:"13,keyasint,omitempty"`
-	// ReplacedSalvageID is the salvage ID of the upload, if the blob with ReplacedSalt was a salvaged copy.
-	ReplacedSalvageID string `cbor:"171,keyasint,omitempty"`
-	// IsConditionVerified means that IfMatch and IfAbsent held just before WrittenAt. It needs model.Format4.
-	IsConditionVerified bool `cbor:"14,keyasint,omitempty"`
-	// MatchPromotedAt is model.Object.PromotedAt of the version that satisfied IfMatch then.
-	MatchPromotedAt int64 `cbor:"15,keyasint,omitempty"`
-	// Multipart is set with Summary if the request stores a multipart object again, and has that object's MD5,
-	// PartCount and Checksum. The Parts of the request's blobs, in their order, are the object's parts.
-	Multipart *model.Object       `cbor:"16,keyasint,omitempty"`
-	Parts     []model.PartSummary `cbor:"17,keyasint,omitempty"`
-	// OriginID, unless empty, is the salvage ID of the client's upload that has become ResealedVersion.
-	OriginID string `cbor:"18,keyasint,omitempty"`
 }
 
 // SealDescriptor returns the bytes to store with the blob, under the given bucket name and key.

@@ -20,8 +20,6 @@ type Label struct {
 	Bucket, Key string
 	// Descriptor is empty unless the blob is sealed.
 	Descriptor []byte
-	// Sibling, unless nil, is a blob whose partition gets the first attempt, even if an owner has failed.
-	Sibling *model.BlobID
 }
 
 // blobWrite is the hedge.Plan that runs a WritePlan on the network. An outcome is the winner, or nil
@@ -46,8 +44,7 @@ type blobWrite struct {
 
 // WriteBlob stores data, which is not empty, on all owners of a writable partition (promise P1).
 // WritePlan explains how. label is stored with the blob (invariant I10). The caller keeps
-// its reference to data and must not modify it. After an error, the result has the ID of the last attempt, if any,
-// which some owners may hold.
+// its reference to data and must not modify it.
 func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer) (StoredBlob, error) {
 	if _, err := c.getMap(ctx); err != nil {
 		return StoredBlob{}, err
@@ -69,7 +66,6 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 		plan:    c.PlanWrite(c.getTime(), blob),
 	}
 	write.plan.isForRecoveryLog = label.Bucket == recoverylog.BlobBucket
-	write.plan.sibling = label.Sibling
 	// A small payload shares its TLS record and its system call with others, which saves more.
 	if isSealed := len(label.Descriptor) > 0; isSealed && data.Len() >= wire.BulkPayloadSize {
 		write.payloadTag = rpc.GeneratePayloadTag(data.Bytes)
@@ -77,7 +73,7 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 	defer write.finish()
 	winner, err := c.writeRunner.Run(ctx, write)
 	if err != nil {
-		return StoredBlob{Ref: model.BlobRef{ID: write.request.ID}}, describeRunError(ctx, err)
+		return StoredBlob{}, describeRunError(ctx, err)
 	}
 	c.link.writes.recordTransfer(data.Len())
 	return *winner, nil

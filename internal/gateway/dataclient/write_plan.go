@@ -52,8 +52,6 @@ type WritePlan struct {
 	blob             model.BlobRef
 	startedAt        time.Duration
 	isForRecoveryLog bool
-	// sibling is Label.Sibling until the first attempt.
-	sibling *model.BlobID
 
 	// active is in order of start, and has no failed attempt.
 	active []*writeAttempt
@@ -143,12 +141,6 @@ func (p *WritePlan) planReplacement(now time.Duration, placementMap *ring.Map, g
 	}
 	if now-p.failedAt >= failurePenalty {
 		p.failedNodes = nil // They may have restarted.
-	}
-	if sibling := p.sibling; sibling != nil {
-		p.sibling = nil
-		if partition := placementMap.LocateBlob(*sibling); len(partition.Owners) >= placementMap.GetReplicaCount() {
-			return WriteStep{Calls: p.addAttempt(now, placementMap, partition, generation)}
-		}
 	}
 	if !p.needsMap {
 		partition, _ := p.selector.choosePartition(now, placementMap, p.failedNodes)

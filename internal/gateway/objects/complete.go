@@ -27,13 +27,7 @@ func (s *Store) CompleteUpload(
 		store: s, requester: requester, bucket: bucket, key: command.Upload.Target.Key,
 		sealer: sealer{common: seal.Descriptor{Upload: command.Upload.ID, CompletedParts: partNumbers.Bytes()}},
 	}
-	completion.sealer.requester = requester
-	completion.sealer.recordCondition(command.Condition)
 	if err := completion.sealer.start(ctx, s, bucket.Name, command.Upload.Target.Key); err != nil {
-		return indexcmd.CommandResult{}, err
-	}
-	// The repetition of a completion that has been committed succeeds although its condition no longer holds.
-	if err := completion.verifyCondition(ctx); err != nil && !isPreconditionFailure(err) {
 		return indexcmd.CommandResult{}, err
 	}
 	data := allocateBlob(0)
@@ -45,10 +39,5 @@ func (s *Store) CompleteUpload(
 		attempt.Placement = &stored.Placement
 		return indexcmd.Command{CompleteUpload: &attempt}, nil
 	}
-	result, err := completion.writeAndCommit(ctx, blob, buildCommand)
-	// If the commit has taken effect, a repetition of the request is acknowledged without another blob.
-	if err != nil && model.CodeOf(err) != model.CodeOutcomeUnknown {
-		err = completion.recordFailure(ctx, err)
-	}
-	return result, err
+	return completion.writeAndCommit(ctx, blob, buildCommand)
 }

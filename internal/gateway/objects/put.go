@@ -44,8 +44,6 @@ type PutRequest struct {
 	Original *model.Object
 	// FirstVersion, unless zero, marks the version as a copy of the upload with that ID.
 	FirstVersion model.VersionID
-	// IsSalvageCopy is stored in the blobs' descriptors.
-	IsSalvageCopy bool
 }
 
 // PartRequest describes a part of a multipart upload.
@@ -64,11 +62,8 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 	var object model.Object
 	upload := transfer{
 		store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload,
-		sealer: sealer{attributes: request.Attributes, common: seal.Descriptor{IsSalvageCopy: request.IsSalvageCopy}},
+		sealer: sealer{attributes: request.Attributes, original: request.Original},
 	}
-	upload.sealer.requester, upload.sealer.original = request.Requester, request.Original
-	upload.sealer.recordCondition(request.Condition)
-	upload.sealer.recordParts(request.Original)
 	result, err := upload.storeAndCommit(ctx,
 		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
 			object = upload.sealer.buildSummary(hashes)
@@ -86,7 +81,6 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 		if request.Payload.Authorize != nil {
 			err = cmp.Or(request.Payload.Authorize(), err) // A write can fail before the first call.
 		}
-		err = upload.recordFailure(ctx, err)
 		if upload.uploadID != 0 {
 			err = upload.abandonInternalUpload(ctx, err)
 		}

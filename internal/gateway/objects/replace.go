@@ -8,15 +8,12 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/seal"
 )
 
 // ReplaceBlobs stores content, which is the body of version, under the current data key, and gives the
 // version those blobs. It fails with model.CodePreconditionFailed if the version has been removed or
-// has other blobs by then. version has a blob. common is the template of the blobs' descriptors.
-func (s *Store) ReplaceBlobs(
-	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader, common seal.Descriptor,
-) error {
+// has other blobs by then. version has a blob.
+func (s *Store) ReplaceBlobs(ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader) error {
 	// The descriptor names the algorithm for salvage. The value of a multipart object may be composite.
 	var expected model.Checksum
 	if len(version.Checksum.Value) > 0 {
@@ -37,10 +34,8 @@ func (s *Store) ReplaceBlobs(
 		payload: Payload{
 			Reader: content, Size: version.Size, ChecksumAlgorithm: expected.Algorithm, Verify: verifyHashes,
 		},
-		sealer: sealer{attributes: version.Attributes, common: common},
+		sealer: sealer{attributes: version.Attributes, original: version},
 	}
-	upload.sealer.common.ResealedVersion = version.Version
-	upload.sealer.recordParts(version)
 	_, err := upload.storeAndCommit(ctx,
 		func(_ PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
 			return indexcmd.Command{ReplaceBlobs: &indexcmd.ReplaceBlobs{

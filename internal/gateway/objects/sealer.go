@@ -1,22 +1,15 @@
 package objects
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"photostore/internal/base/buffer"
-	"photostore/internal/cluster/indexcmd"
-	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/seal"
 	"photostore/internal/gateway/dataclient"
 )
-
-// maxPartsPerDescriptor is enough for every object, because each part but the last exceeds half of a blob.
-const maxPartsPerDescriptor = 4
 
 // Keys provides the key for new blobs. *keyring.Keyring implements it and documents the method.
 type Keys interface {
@@ -30,26 +23,17 @@ type sealer struct {
 	attributes model.Attributes
 	// original is PutRequest.Original.
 	original *model.Object
-	// multipart is seal.Descriptor.Multipart, and unrecordedParts are the parts that no descriptor has yet.
-	multipart       *model.Object
-	unrecordedParts []model.PartSummary
-	// requester is nil unless the last blob ends a version.
-	requester metaclient.Requester
 
 	dataKey *model.DataKey
 	label   dataclient.Label
 	seals   model.Seals
-	// hasLastBlob means that a disk may hold the blob with the summary.
-	hasLastBlob bool
 }
 
 // outgoingBlob is a blob that is about to be written.
 type outgoingBlob struct {
 	data  *buffer.Buffer
 	label dataclient.Label
-	// cipher is nil unless data is to be sealed.
 	cipher *seal.Cipher
-	isLast bool
 }
 
 // allocateBlob returns a buffer of contentSize bytes that has room for their tags.
@@ -64,7 +48,6 @@ func (s *sealer) start(ctx context.Context, store *Store, bucket, key string) (e
 	s.common.Transfer = rand.Uint64()
 	s.common.Lineage = store.index.GetState().Lineage
 	s.dataKey, err = store.keys.GetSealingKey(ctx)
-	s.common.RecordsFailure = s.requester != nil && !s.common.IsSalvageCopy
 	return err
 }
 
@@ -76,38 +59,15 @@ func (s *sealer) refreshKey(ctx context.Context, keys Keys) (err error) {
 	return err
 }
 
-// recordCondition truncates an If-Match that is too long to equal any entity tag.
-func (s *sealer) recordCondition(condition indexcmd.Condition) {
-	const maxIfMatchSize = 64
-	s.common.IfMatch = strings.ToValidUTF8(condition.IfMatch[:min(len(condition.IfMatch), maxIfMatchSize)], "?")
-	s.common.IfAbsent = condition.IfAbsent
-}
-
-// recordParts makes the descriptors tell salvage the entity tag, checksum and parts of version, whose body is the
-// payload.
-func (s *sealer) recordParts(version *model.Object) {
-	if version != nil && version.PartCount > 0 {
-		s.multipart = &model.Object{MD5: version.MD5, PartCount: version.PartCount, Checksum: version.Checksum}
-		s.unrecordedParts = version.Parts
-	}
-}
-
 // prepareBlob adds the next blob to s.seals. data comes from allocateBlob, and is not read yet.
 // summary is nil for every blob but the last.
 func (s *sealer) prepareBlob(data *buffer.Buffer, summary *model.Object) outgoingBlob {
-	blob := outgoingBlob{data: data, label: s.label, isLast: summary != nil}
-	descriptor, now := s.common, time.Now()
+	blob := outgoingBlob{data: data, label: s.label}
+	descriptor := s.common
 	descriptor.WrittenAt = time.Now().UnixMicro()
 	descriptor.Index, descriptor.Summary = len(s.seals), summary
-	partCount := min(len(s.unrecordedParts), maxPartsPerDescriptor)
-	descriptor.Parts, s.unrecordedParts = s.unrecordedParts[:partCount], s.unrecordedParts[partCount:]
 	if summary != nil {
-		s.hasLastBlob, descriptor.Multipart = true, s.multipart
 		trimAttributes(summary)
-		if timing := cmp.Or(s.requester, metaclient.NoRequester).GetTiming(); !timing.ArrivedAt.IsZero() {
-			descriptor.RequestAge = now.Sub(timing.ArrivedAt).Milliseconds()
-			descriptor.OverdueTime = max(0, now.Sub(timing.DelayStart)-metaclient.MaxUndetectedDelay).Milliseconds()
-		}
 	}
 	blob.cipher = seal.GenerateCipher(s.dataKey, data.Len())
 	blob.label.Descriptor = blob.cipher.SealDescriptor(&descriptor, s.label.Bucket, s.label.Key)
@@ -132,12 +92,7 @@ func trimAttributes(summary *model.Object) {
 }
 
 func (s *sealer) prepareLastBlob(data *buffer.Buffer, hashes PayloadHashes) outgoingBlob {
-	summary := s.buildSummary(hashes)
-	if s.common.IsSalvageCopy {
-		// A later salvage matches the MD5 of the body with the single-part copies that release 0.3.0 has made.
-		summary.MD5, summary.PartCount, summary.Checksum = hashes.MD5, 0, hashes.Checksum
-	}
-	return s.prepareBlob(data, &summary)
+	return s.prepareBlob(data, new(s.buildSummary(hashes)))
 }
 
 // buildSummary returns the payload's manifest without its key, blobs and parts.

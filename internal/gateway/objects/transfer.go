@@ -1,7 +1,6 @@
 package objects
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -49,8 +48,6 @@ type transfer struct {
 	// staging has the blobs in flight, oldest first. They follow those in staged.
 	staging []chan stageOutcome
 	staged  []model.BlobRef
-	// lastBlobID is nil until the last blob has been sent to a disk.
-	lastBlobID *model.BlobID
 }
 
 type stageOutcome struct {
@@ -275,12 +272,6 @@ func (t *transfer) commitLastBlob(
 		}
 		return buildCommand(hashes, append(slices.Clone(t.staged), last.Ref), &last.Placement), nil
 	}
-	if err := t.verifyCondition(ctx); err != nil {
-		if t.payload.Authorize != nil {
-			err = cmp.Or(t.payload.Authorize(), err)
-		}
-		return indexcmd.CommandResult{}, err
-	}
 	// An empty payload has a blob only for its descriptor, without which salvage could not rebuild the object.
 	return t.writeAndCommit(ctx, t.sealer.prepareLastBlob(data, hashes), buildFinalCommand)
 }
@@ -294,9 +285,6 @@ func (t *transfer) writeAndCommit(
 	var backoff wait.Backoff
 	for attempt := 1; ; attempt++ {
 		stored, err := t.store.blobs.WriteBlob(ctx, blob.label, blob.data)
-		if blob.isLast && stored.Ref.ID != (model.BlobID{}) {
-			t.lastBlobID = &stored.Ref.ID
-		}
 		if err != nil {
 			return indexcmd.CommandResult{}, err
 		}

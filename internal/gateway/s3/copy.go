@@ -190,8 +190,8 @@ func (h *Handler) prepareSelfCopy(r *request, put *objects.PutRequest, source co
 	return nil
 }
 
-// storeCopy always writes new blobs, so that salvage finds the copy. One that only replaces the attributes of its
-// own source keeps the entity tag, and has no limit on its size.
+// storeCopy writes new blobs, unless the copy only replaces the attributes of its own source. Such a copy keeps the
+// entity tag, and has no limit on its size.
 func (h *Handler) storeCopy(
 	r *request, put objects.PutRequest, source copySource, algorithm model.ChecksumAlgorithm,
 ) (object *model.Object, err error) {
@@ -199,6 +199,12 @@ func (h *Handler) storeCopy(
 	replacesSource := isOntoSource && source.object.IsNullVersion && r.bucket.Versioning != model.VersioningEnabled
 	var reader *objects.Reader
 	if replacesSource && algorithm == source.object.Checksum.Algorithm && !r.asksForEncryption() {
+		if h.index.GetState().Format >= model.Format5 && !needsNewBlobs(source.object, put.Attributes) {
+			object, err := h.rewriteObject(r, put, source.object)
+			if err == nil || err.Error() != indexcmd.ErrVersioningChanged.Message {
+				return object, err
+			}
+		}
 		put.Original, algorithm = source.object, model.ChecksumNone
 		reader, err = h.objects.OpenCopySource(r.Context(), source.object, 0, source.object.Size)
 	} else {
@@ -213,6 +219,26 @@ func (h *Handler) storeCopy(
 		put.Payload.KnownMD5 = &source.object.MD5
 	}
 	return h.objects.Put(r.Context(), put)
+}
+
+// needsNewBlobs reports whether a copy onto source should erase attributes from the disks, where the last blob keeps
+// those of its upload. That is cheap for one blob. A larger object, whose bytes could outlast the client's timeout,
+// is written again only by a copy that changes nothing else.
+func needsNewBlobs(source *model.Object, attributes model.Attributes) bool {
+	losesAttribute, addsAttribute := !attributes.Includes(source.Attributes), !source.Attributes.Includes(attributes)
+	if source.Size > model.MaxContentSize {
+		return source.History.HasRemovedSealedTag() && !losesAttribute && !addsAttribute
+	}
+	return source.History.HasRemovedSealedTag() || losesAttribute || !addsAttribute
+}
+
+func (h *Handler) rewriteObject(r *request, put objects.PutRequest, source *model.Object) (*model.Object, error) {
+	result, err := h.index.CommitFor(r.Context(), put.Requester, indexcmd.Command{RewriteObject: &indexcmd.RewriteObject{
+		Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition, Source: put.Source,
+	}})
+	object := *source
+	object.Attributes, object.Version, object.ModifiedAt = put.Attributes, result.Version, result.ModifiedAt
+	return &object, err
 }
 
 func (h *Handler) copyPart(r *request, part objects.PartRequest, algorithm model.ChecksumAlgorithm) error {

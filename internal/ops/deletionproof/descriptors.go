@@ -11,7 +11,6 @@ import (
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/ops/indexread"
-	"photostore/internal/ops/salvage"
 )
 
 // descriptorSearch finds the attributes that were removed before model.Format4, and that blobs still hold. The index
@@ -53,7 +52,7 @@ func (s *descriptorSearch) searchKeys(ctx context.Context, bucket string, keys [
 	if len(versions) == 0 {
 		return nil
 	}
-	held, err := salvage.FindRemovedAttributes(ctx, s.index, versions)
+	held, err := findRemovedAttributes(ctx, s.index, versions)
 	if s.readErr = err; len(held) > 0 {
 		s.heldCount, s.example = s.heldCount+len(held), cmp.Or(s.example, held[0].Key)
 	}
@@ -84,7 +83,7 @@ func (s *descriptorSearch) takeHolders(bucket string) (holders []Holder) {
 	if s.heldCount > 0 {
 		holders = append(holders, Holder{KindBucket, bucket, fmt.Sprintf(
 			"the blobs of %d versions from before format 4, such as %q, hold tags or metadata that were removed; "+
-				"remove those versions or copy each onto itself, or rotate the data key and re-encrypt",
+				"remove those versions, copy each of up to 8 MiB onto itself, or rotate the data key and re-encrypt",
 			s.heldCount, s.example)})
 	}
 	if s.readErr != nil {

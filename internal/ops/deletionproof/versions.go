@@ -43,9 +43,6 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 		err := indexread.WalkKeys(ctx, c.index, bucket.ID, c.Prefix, func(keys []indexread.KeyHistory) error {
 			indexread.ApplyWriteTimes(keys)
 			indexread.ApplyClockResets(keys, resets)
-			if err := c.applyUploadTimes(ctx, bucket.Name, keys); err != nil {
-				return err
-			}
 			if !holdsCopies {
 				if err := descriptors.searchKeys(ctx, bucket.Name, keys); err != nil {
 					return err
@@ -70,8 +67,8 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 			"such as %q; remove them by version ID, or let a lifecycle rule expire them; " +
 			"copy a current version onto itself first"
 		if bucket.Versioning == model.VersioningOff {
-			reason = "the blobs of %d objects, such as %q, hold tags that were removed before that time; " +
-				"copy each object onto itself, or delete it"
+			reason = "the blobs of %d objects, such as %q, hold tags or metadata that were removed before that time; " +
+				"copy each object onto itself with its present metadata, or delete it"
 		}
 		if holdsCopies {
 			reason = "it keeps %d versions from a restore, such as %q, which may be copies of deleted objects"

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
@@ -22,13 +21,6 @@ func IsNeeded(status *statusapi.Status) bool {
 // HasSearched reports whether the run has listed the whole disk of node.
 func (r *Report) HasSearched(node statusapi.DataNodeStatus) bool {
 	return r.searchedNodes[node.ID] != nil
-}
-
-// ExcludeNodes makes nodes count as not searched, because they may hold blobs that were dropped after the run.
-func (r *Report) ExcludeNodes(nodes []*ring.Node) {
-	for _, node := range nodes {
-		delete(r.searchedNodes, node.ID)
-	}
 }
 
 // AllowCollection lets the nodes that the run has searched delete blobs again. Any other node keeps

@@ -14,6 +14,9 @@ import (
 	"photostore/internal/ops/fsck"
 )
 
+// commandsPerCommit keeps one call within the metadata client's queue and timeout.
+const commandsPerCommit = 2000
+
 // DropOptions configure DropLostObjects.
 type DropOptions struct {
 	IsDryRun bool
@@ -30,10 +33,6 @@ type DropReport struct {
 	VersionCount int64 `json:"versions"`
 	// UploadCount counts the unfinished multipart uploads.
 	UploadCount int64 `json:"uploads"`
-	// RemainingBlobCount counts the blobs of those versions and uploads that a disk still has.
-	RemainingBlobCount int64 `json:"-"`
-	// UnansweredNodes may hold dropped blobs.
-	UnansweredNodes []*ring.Node `json:"-"`
 }
 
 // DropLostObjects removes exactly the versions, and aborts the multipart uploads, that have a blob of
@@ -50,7 +49,6 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 	isRestoring := result.Settings.NeedsSalvage(state.Lineage)
 	report, buckets, lostUploads := &DropReport{}, newBucketCache(index), map[model.UploadID]bool{}
 	err = fsck.WalkLosses(ctx, index, options.OnProgress, func(losses fsck.Losses) error {
-		report.UnansweredNodes = losses.UnansweredNodes
 		// A dry run lists what the replaced disks leave lost, so that the operator can decide on --force.
 		if !options.IgnoresUnreachableNodes && (!options.IsDryRun || len(losses.UnreachableNodes) > 0) {
 			err := checkUnansweredNodes(losses.UnansweredNodes, placementMap.GetReplicaCount(), isRestoring)
@@ -60,10 +58,9 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 		}
 		var emptyVersions []fsck.LostVersion
 		isKept := func(version fsck.LostVersion) bool {
-			return isRestoring && mayHaveReleasedCompletion(version.Object, result.Settings, state.Format)
+			return isRestoring && mayHaveReleasedCompletion(version.Object, result.Settings)
 		}
 		for _, version := range losses.Versions {
-			report.RemainingBlobCount += int64(len(version.Object.Blobs))
 			if isKept(version) {
 				emptyVersions = append(emptyVersions, version)
 				continue
@@ -74,7 +71,6 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 			}
 		}
 		losses.Versions = slices.DeleteFunc(losses.Versions, isKept)
-		report.RemainingBlobCount -= int64(len(losses.Blobs))
 		for _, upload := range losses.Uploads {
 			lostUploads[upload] = true
 		}
@@ -94,25 +90,12 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 	if err != nil || options.IsDryRun {
 		return report, err
 	}
-	var receipts []string
-	err = walkUnlinkedBlobs(ctx, index, func(id model.BlobID, upload model.UploadID) {
-		if lostUploads[upload] {
-			receipts = append(receipts, droppedPrefix+id.String())
-		}
-	})
-	report.RemainingBlobCount += int64(len(receipts))
-	if err == nil {
-		err = writeReceipts(ctx, buckets, receipts)
-	}
-	if err != nil {
-		return report, err
-	}
 	return report, commitCommands(ctx, index, aborts)
 }
 
 // checkUnansweredNodes fails if nodes, which did not answer a search, may hold the blobs that it did not find.
 //
-// During a restore, a disk that was not searched deletes nothing, and a later salvage returns what was dropped. It
+// During a restore, a disk that was not searched deletes nothing, and a later salvage exports what was dropped. It
 // then suffices that nodes cannot hold all copies of an object. At any other time, a returning disk deletes them.
 func checkUnansweredNodes(nodes []*ring.Node, replicaCount int, isReversible bool) error {
 	var unreachableNames, replacedNames, causes []string
@@ -139,15 +122,6 @@ func checkUnansweredNodes(nodes []*ring.Node, replicaCount int, isReversible boo
 }
 
 func dropVersions(ctx context.Context, buckets *bucketCache, losses fsck.Losses) error {
-	var receipts []string
-	for _, version := range losses.Versions {
-		for _, ref := range version.Object.Blobs {
-			receipts = append(receipts, droppedPrefix+ref.ID.String())
-		}
-	}
-	if err := writeReceipts(ctx, buckets, receipts); err != nil {
-		return err
-	}
 	var commands []indexcmd.Command
 	for _, version := range losses.Versions {
 		bucket, err := buckets.findBucket(ctx, version.Bucket)
@@ -155,18 +129,29 @@ func dropVersions(ctx context.Context, buckets *bucketCache, losses fsck.Losses)
 			return err
 		}
 		if bucket != nil {
-			deletion := buildVersionDeletion(bucket, version.Object)
-			deletion.DeleteObject.IsLost = true
-			commands = append(commands, deletion)
+			commands = append(commands, indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{
+				Target:  indexcmd.ObjectKey{Bucket: bucket.ID, Key: version.Object.Key},
+				Version: version.Object.Version, IsLost: true,
+			}})
 		}
 	}
 	return commitCommands(ctx, buckets.index, commands)
 }
 
-func buildVersionDeletion(bucket *model.Bucket, version *model.Object) indexcmd.Command {
-	return indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{
-		Target: indexcmd.ObjectKey{Bucket: bucket.ID, Key: version.Key}, Version: version.Version,
-	}}
+// commitCommands returns the first error of any command.
+func commitCommands(ctx context.Context, index *metaclient.Client, commands []indexcmd.Command) error {
+	for group := range slices.Chunk(commands, commandsPerCommit) {
+		results, err := index.CommitAll(ctx, group)
+		if err != nil {
+			return err
+		}
+		for _, result := range results {
+			if result.Error != nil {
+				return result.Error
+			}
+		}
+	}
+	return nil
 }
 
 // buildAborts finds the keys of the selected uploads. An internal upload is not listed, and expires by

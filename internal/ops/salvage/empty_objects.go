@@ -11,9 +11,8 @@ import (
 // mayHaveReleasedCompletion reports whether version is an empty multipart object from before model.Format4. Its only
 // blob is that of its completion, which a re-encryption in those formats released without storing another. The
 // absence of that blob after a restore therefore does not show that the version was deleted.
-func mayHaveReleasedCompletion(version *model.Object, settings *model.Settings, format model.Format) bool {
-	return version.Size == 0 && version.PartCount > 0 &&
-		(format < model.Format4 || settings.HasUntrackedDescriptor(version))
+func mayHaveReleasedCompletion(version *model.Object, settings *model.Settings) bool {
+	return version.Size == 0 && version.PartCount > 0 && settings.HasUntrackedDescriptor(version)
 }
 
 // unlinkCompletions repeats that re-encryption, which leaves each of versions without a blob.

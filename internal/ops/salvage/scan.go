@@ -54,9 +54,6 @@ func (s *salvager) visitNodes(visit func(*ring.Node) error) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			delete(s.reachableNodes, node.ID)
-			if !node.IsRemoved() || !node.WasRemovedBeforeBackup {
-				s.unsearchedCount++
-			}
 			if node.State == ring.NodeReplaced {
 				s.replacedDiskCount++
 			} else if node.State != ring.NodeRetired {
@@ -67,8 +64,7 @@ func (s *salvager) visitNodes(visit func(*ring.Node) error) {
 	calls.Wait()
 }
 
-// scanDisks adds to the record table every stored blob that no version names, and every indexed blob that no
-// searched disk holds.
+// scanDisks adds to the record table every stored blob that no version names.
 func (s *salvager) scanDisks(ctx context.Context, index indexread.Index, records *recordTable) error {
 	// An upload that was in progress at the backup has its first blobs among these.
 	unlinked := blobSet{}
@@ -79,18 +75,12 @@ func (s *salvager) scanDisks(ctx context.Context, index indexread.Index, records
 	partitionCount := s.placementMap.GetPartitionCount()
 	step := max(1, partitionCount/rangeCount)
 	for start := 0; start < partitionCount; start += step {
-		found, missing, err := s.scanRange(
-			ctx, index, model.PartitionID(start), model.PartitionID(start+step), unlinked)
+		found, err := s.scanRange(ctx, index, model.PartitionID(start), model.PartitionID(start+step), unlinked)
 		if err != nil {
 			return err
 		}
 		for _, added := range found {
 			if err := records.addRecord(added); err != nil {
-				return err
-			}
-		}
-		for id := range missing {
-			if err := records.addMissingBlob(id); err != nil {
 				return err
 			}
 		}
@@ -103,12 +93,12 @@ func (s *salvager) scanDisks(ctx context.Context, index indexread.Index, records
 
 func (s *salvager) scanRange(
 	ctx context.Context, index indexread.Index, start, end model.PartitionID, unlinked blobSet,
-) (found map[model.BlobID]*record, missing blobSet, err error) {
+) (found map[model.BlobID]*record, err error) {
 	indexed, err := listIndexedBlobs(ctx, index, start, end)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	found, missing = map[model.BlobID]*record{}, maps.Clone(indexed)
+	found = map[model.BlobID]*record{}
 	addCopy := func(node model.NodeID, stored wire.StoredRecord) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -121,16 +111,9 @@ func (s *salvager) scanRange(
 		}
 		found[id].Nodes = append(found[id].Nodes, node)
 	}
-	isSelected := func(id model.BlobID) bool {
-		return !indexed.contains(id) || unlinked.contains(id) || s.mayHaveLostDuplicate(id)
-	}
+	isSelected := func(id model.BlobID) bool { return !indexed.contains(id) || unlinked.contains(id) }
 	s.visitNodes(func(node *ring.Node) error {
-		ids, err := s.listCopies(ctx, node, start, end, func(id model.BlobID) bool {
-			s.mutex.Lock()
-			delete(missing, id)
-			s.mutex.Unlock()
-			return isSelected(id)
-		})
+		ids, err := s.listCopies(ctx, node, start, end, isSelected)
 		if err != nil {
 			return err
 		}
@@ -140,7 +123,7 @@ func (s *salvager) scanRange(
 			}
 		})
 	})
-	return found, missing, ctx.Err()
+	return found, ctx.Err()
 }
 
 // listCopies returns the positions of a node's selected copies, in order. It reads nothing from the disk.
@@ -189,8 +172,7 @@ func (s *salvager) readRecords(
 	return nil
 }
 
-// walkUnlinkedBlobs passes a zero upload with a blob that is pending deletion, and with every blob from a
-// member of release 0.2.0.
+// walkUnlinkedBlobs passes a zero upload with a blob that is pending deletion.
 func walkUnlinkedBlobs(ctx context.Context, index indexread.Index, visit func(model.BlobID, model.UploadID)) error {
 	for query := (&indexquery.UnlinkedBlobsQuery{}); ; {
 		result, _, err := indexread.RunQuery(ctx, index, indexquery.Query{UnlinkedBlobs: query})
@@ -198,10 +180,8 @@ func walkUnlinkedBlobs(ctx context.Context, index indexread.Index, visit func(mo
 			return err
 		}
 		page := result.UnlinkedBlobs
-		uploads := make([]model.UploadID, len(page.Blobs))
-		copy(uploads, page.Uploads)
 		for position, ref := range page.Blobs {
-			visit(ref.ID, uploads[position])
+			visit(ref.ID, page.Uploads[position])
 		}
 		if query.Cursor = page.Next; len(query.Cursor) == 0 {
 			return nil
