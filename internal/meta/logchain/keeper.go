@@ -30,6 +30,8 @@ type KeeperConfig struct {
 	Index  *index.Index
 	Client *metaclient.Client
 	Blobs  BlobStore
+	// WaitUntilStored returns once the recovery log has the entry at index. The commits of Client do not wait for that.
+	WaitUntilStored func(ctx context.Context, index model.LogIndex) error
 	// MaxSegmentAge is the longest time for which an entry stays only in the tail files.
 	MaxSegmentAge time.Duration
 	// ListMembers returns the leader's view of the group.
@@ -92,7 +94,11 @@ func (k *Keeper) repeatStep(ctx context.Context, kind string, wakeups chan struc
 // Assess reports whether a restore would succeed, and whether the log has lost entries since it last would.
 func (k *Keeper) Assess() (isRecoverable, hasGap bool) {
 	chain := k.Index.GetRecoveryChain()
-	if chain.RecoverableFrom == 0 || k.lacksEntries.Load() || k.lacksBlob.Load() {
+	logNodes, _ := k.Index.GetLogNodes()
+	// The frames begin only at the entry that names the first log nodes.
+	precedesFrames := len(logNodes.Former.Nodes) == 0 &&
+		(logNodes.ChangedAt == 0 || chain.Newest.Last.Index < uint64(logNodes.ChangedAt))
+	if chain.RecoverableFrom == 0 || precedesFrames || k.lacksEntries.Load() || k.lacksBlob.Load() {
 		return false, chain.Linked.ID != 0
 	}
 	return chain.RecoverableFrom < chain.Newest.Last.Index || chain.RecoverableFrom == k.confirmedFrom.Load(), false

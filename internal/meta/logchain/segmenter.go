@@ -8,7 +8,6 @@ import (
 
 	"photostore/internal/cluster/changelog"
 	"photostore/internal/cluster/indexcmd"
-	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
 )
@@ -58,9 +57,12 @@ func (s *segmenter) runStep(ctx context.Context) error {
 	return s.releaseGarbage(ctx)
 }
 
-// readStoredEnd returns, once the recovery log has stored it, an entry that covers every commit before the call.
+// readStoredEnd waits until the recovery log has stored every applied entry, and returns a recent one.
 func (s *segmenter) readStoredEnd(ctx context.Context) (model.Witness, error) {
-	_, state, err := s.Client.Query(ctx, indexquery.Query{Settings: true})
+	if err := s.WaitUntilStored(ctx, s.Index.GetPosition().Index); err != nil {
+		return model.Witness{}, err
+	}
+	state, err := s.Client.RefreshState(ctx)
 	return state.Witness, err
 }
 
@@ -121,7 +123,6 @@ func (s *segmenter) newReader() *Reader {
 	return NewReader(s.Client.GetTransport(), s.Index.GetMap(), s.Index.ListDataKeys())
 }
 
-// writeSegments covers every entry that was stored before the call.
 func (s *segmenter) writeSegments(ctx context.Context) error {
 	end, err := s.readStoredEnd(ctx)
 	if err == nil {

@@ -17,6 +17,7 @@ const maxSegmentAge = 10 * time.Minute
 func (n *leaderTerm) newKeeper() *logchain.Keeper {
 	return logchain.NewKeeper(logchain.KeeperConfig{
 		Index: n.index, Client: n.client, Blobs: n.newBlobStore(n.client), ListMembers: n.group.ListMembers,
+		WaitUntilStored: n.waitUntilStored,
 		// A pass of erasure removes the entries that are one interval old from the Raft log.
 		MaxSegmentAge: min(maxSegmentAge, n.erasureInterval/2), Logger: n.logger,
 	})

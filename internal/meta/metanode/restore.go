@@ -91,7 +91,7 @@ func (r *restorer) listDisks() (disks []wire.DiskAnnouncement) {
 func (r *restorer) checkServing(ctx context.Context, address string) error {
 	client := metaclient.New(metaclient.Config{Addresses: []string{address}, Credentials: r.clientConfig.Credentials})
 	defer client.Close()
-	_, _, err := client.Query(ctx, indexquery.Query{Settings: true})
+	_, _, err := client.Query(ctx, indexquery.Query{LastID: true})
 	return err
 }
 

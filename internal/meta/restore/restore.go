@@ -80,7 +80,8 @@ func (s Source) UseIndex(
 	if err != nil || !errors.Is(backupGap, logchain.ErrGap) {
 		return errors.Join(err, backupGap)
 	}
-	s.OnProgress("the recovery log does not continue the backup; using the checkpoint on the data nodes")
+	config.Logger.Info("the recovery log does not continue the backup; using the checkpoint on the data nodes",
+		"cause", backupGap)
 	if err := r.useCheckpoint(ctx, config, use); err != nil {
 		return fmt.Errorf("after the backup, %w; after the checkpoint on the data nodes, %w", backupGap, err)
 	}

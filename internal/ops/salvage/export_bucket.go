@@ -14,5 +14,5 @@ func FormatExportBucketName(bucket string) string {
 
 // EnsureExportBucket returns that bucket, which it creates if there is none. It refuses one that a client has created.
 func EnsureExportBucket(ctx context.Context, client *metaclient.Client, bucket string) (*model.Bucket, error) {
-	return newBucketCache(client).ensureOwnBucket(ctx, buildSalvageBucket(FormatExportBucketName(bucket)))
+	return newBucketCache(client).ensureOwnBucket(ctx, FormatExportBucketName(bucket))
 }
