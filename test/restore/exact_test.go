@@ -101,11 +101,22 @@ func (c *recoverableCluster) restoreAndCompare(expected []any, arguments ...stri
 	c.WaitUntilRecoverable()
 }
 
-func (c *recoverableCluster) countCheckpoints() (count int) {
-	for _, name := range c.ListNames(harness.RoleMeta) {
-		count += strings.Count(c.ReadLog(name), "stored a checkpoint")
+// replaceCheckpoint returns once a rotation of the data key has caused a new checkpoint.
+func (c *recoverableCluster) replaceCheckpoint() {
+	countCheckpoints := func() (count int) {
+		for _, name := range c.ListNames(harness.RoleMeta) {
+			count += strings.Count(c.ReadLog(name), "stored a checkpoint")
+		}
+		return count
 	}
-	return count
+	formerCount := countCheckpoints()
+	c.Run("data-key", "rotate", "--now")
+	harness.WaitUntil(c.t, func() error {
+		if countCheckpoints() == formerCount {
+			return errors.New("no checkpoint has followed the rotation")
+		}
+		return nil
+	})
 }
 
 func TestRestoreNeedsNoBackupAndCanBeRepeated(t *testing.T) {
@@ -155,17 +166,11 @@ func TestRebuiltIndexHasTheChecksumOfTheLostOne(t *testing.T) {
 }
 
 func TestHistoryStaysLinearizableThroughRestores(t *testing.T) {
-	// A short interval of erasure makes segments and checkpoints replace each other all the time.
+	// A short interval of erasure cuts a segment in each second.
 	c := startRecoverableCluster(t, harness.Options{Arguments: map[string][]string{"meta": {"--erasure-interval=2s"}}})
 	recording := c.StartRecording(history.Config{Seed: 1, ConcurrentGroupCount: 4})
 	for range 3 {
-		checkpointCount := c.countCheckpoints()
-		harness.WaitUntil(t, func() error {
-			if c.countCheckpoints() == checkpointCount {
-				return errors.New("no further checkpoint was stored")
-			}
-			return nil
-		})
+		c.replaceCheckpoint()
 		recording.WaitForService()
 		c.WipeMetadata()
 		c.Run("restore")
@@ -267,15 +272,8 @@ func TestRestoreOfABackupHasTheLaterChangesToo(t *testing.T) {
 	c.restoreAndCompare(expected, backup)
 	require.NotContains(t, c.ReadLog("meta-1"), "does not continue the backup")
 
-	// A rotation replaces the checkpoint, and with it the segments that follow the backup.
-	checkpointCount := c.countCheckpoints()
-	c.Run("data-key", "rotate", "--now")
-	harness.WaitUntil(t, func() error {
-		if c.countCheckpoints() == checkpointCount {
-			return errors.New("no checkpoint has followed the rotation")
-		}
-		return nil
-	})
+	// The segments that follow the backup are collected after the next checkpoint.
+	c.replaceCheckpoint()
 	c.WaitForGracePeriods(1)
 	c.WaitForCollection(c.ListNames(harness.RoleData)...)
 	c.makeChanges("second")

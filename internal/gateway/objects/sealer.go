@@ -31,8 +31,8 @@ type sealer struct {
 
 // outgoingBlob is a blob that is about to be written.
 type outgoingBlob struct {
-	data  *buffer.Buffer
-	label dataclient.Label
+	data   *buffer.Buffer
+	label  dataclient.Label
 	cipher *seal.Cipher
 }
 
