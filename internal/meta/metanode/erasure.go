@@ -99,6 +99,17 @@ func (p *erasureProgress) recordDatabase(name string) {
 	p.Database = cmp.Or(name, p.Database)
 }
 
+// forgetFutureTimes drops what a fast clock has dated after now, which would cover deletes that are still to come.
+func (p *erasureProgress) forgetFutureTimes(now time.Time) {
+	for _, recorded := range []*time.Time{&p.ErasedUntil, &p.Start.AppliedUntil, &p.PreviousStart.AppliedUntil} {
+		if recorded.UnixMilli() > now.UnixMilli() {
+			*recorded = time.Time{}
+		}
+	}
+	p.Passes = slices.DeleteFunc(slices.Clone(p.Passes),
+		func(pass wire.ErasurePass) bool { return pass.ErasedUntil > now.UnixMilli() })
+}
+
 func (p *erasureProgress) storeProgress(path string) error {
 	encoded, err := json.Marshal(p)
 	if err != nil {
@@ -158,6 +169,7 @@ func (n *node) runErasure(ctx context.Context, indexDirectory string, config *Co
 	minPause := max(minErasurePause, interval/maxErasureStepsPerInterval)
 	publishProgress := func() {
 		progress.recordDatabase(n.index.GetDatabaseName())
+		progress.forgetFutureTimes(time.Now())
 		erasedUntil.Set(float64(max(0, progress.ErasedUntil.Unix())))
 		n.erasure.Store(new(progress))
 	}
