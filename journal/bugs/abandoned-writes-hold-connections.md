@@ -12,3 +12,5 @@
 `SlowDown` instead of waiting in the backlog. No fix was attempted.
 
 **Tests.** `TestClosedConnectionAwaitsNoConfirmation` and `TestKnownBugRequestOverTheConnectionLimitWaitsDuringAConfirmation`.
+
+Parts of this fix are superseded: see [writes through nginx on reused connections](../nginx-keepalive.md).

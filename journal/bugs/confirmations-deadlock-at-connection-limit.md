@@ -16,3 +16,5 @@ by its own log, it answered each within 0.5 s.
 **Cost.** Up to 12 MiB and 256 descriptors. Requests beyond the limit get 503, where without confirmations they waited in the backlog.
 
 **Test.** `TestConfirmationPassesAFullSocketTable`.
+
+Parts of this fix are superseded: see [writes through nginx on reused connections](../nginx-keepalive.md).

@@ -30,3 +30,5 @@ new uploads arrive in most intervals: with TLS to the gateways, two stops took 1
 **Tests.** `TestDrainingGatewayDropsAnUploadThatNginxHeld`, `TestPendingConfirmationKeepsTheListenersOpen`, `TestUploadThatOutlastsTheListenersIsConfirmed`,
 `TestDrainingGatewayReopensItsListenersForAConfirmation` and `TestDrainingGatewayRefusesAnUploadIfItsPortIsTaken`. The last three replace a test of how the delay
 of an unconfirmed upload was counted. `TestNginx` covers the rolling restart.
+
+Parts of this fix are superseded: see [writes through nginx on reused connections](../nginx-keepalive.md).

@@ -44,3 +44,5 @@ Each read of such a key would have to commit one first, which was not built.
 **Format 1.** A gateway that was paused refused every write that had waited, because that index has no known index for each command. The whole batch now carries
 the lowest one of its commands, and a conflict is final only for those that waited for the pause. That index compares hash slots, so the delete of another key can still cause one, rarely.
 The test is `TestPausedGatewayRefusesOnlyAConflictingWriteInFormat1`.
+
+Parts of this fix are superseded: see [the attempt rule](../attempt-rule.md).

@@ -11,3 +11,5 @@
 **Cost.** Each upload that has at least 100,000 bytes or declares no length ends the client's connection to nginx.
 
 **Test.** `TestNginxAnnouncesTheCloseAfterAnEarlyRefusal`.
+
+Parts of this fix are superseded: see [writes through nginx on reused connections](../nginx-keepalive.md).

@@ -45,3 +45,5 @@ in the gateway's memory or spool for 10 s. An upload that its gateway does not r
 of the former known-bug tests, but a real gateway has replaced the listener that only watched the connection, and the key must not exist.
 `TestNginxCommitsASlowUploadAfterAConcurrentWrite`, `TestNginxSendsEachWriteOnANewConnection`, `TestNginxFailsAnUploadAfterItsSendTimeout`
 and `internal/gateway/confirmation_test.go` cover the rest.
+
+Parts of this fix are superseded: see [writes through nginx on reused connections](../nginx-keepalive.md).

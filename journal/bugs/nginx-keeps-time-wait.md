@@ -14,3 +14,5 @@
 1,500 with the reused connections of release 0.3.0. In one of three such overloads, 29 writes [got 502](nginx-slow-handshakes.md). The rate is a cost of [the confirmation](nginx-hides-close.md).
 
 **Test.** `TestResponsesToNginxWritesWaitForTheFIN`.
+
+Parts of this fix are superseded: see [writes through nginx on reused connections](../nginx-keepalive.md).

@@ -20,3 +20,5 @@ one attempt, and a kept one has at most 128 KiB (`TestNginxStoresNoChunkedBody`)
 **Cost.** An upload of unknown length can get 502 during a rolling restart. The configuration lists the gateways twice. A write whose gateway dies gets 502, and small writes avoid that gateway for a second.
 
 **Tests.** `TestNginxSendsNoWriteTwice` and `TestNginxSkipsAStoppedGatewayAndLogsNoQuery`.
+
+Parts of this fix are superseded: see [writes through nginx on reused connections](../nginx-keepalive.md).

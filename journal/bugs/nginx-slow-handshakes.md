@@ -14,3 +14,5 @@ from up to 25 s to the time of its slowest upload.
 **Cost.** If no gateway answers a connect, the 502 takes 10 s longer. The rate of writes is unchanged, because each still needs two connections (`TestKnownBugNginxOpensTwoConnectionsForEachWrite`).
 
 **Test.** `TestNginxSendsASmallWriteAfterSlowTLSHandshakes`.
+
+Parts of this fix are superseded: see [writes through nginx on reused connections](../nginx-keepalive.md).

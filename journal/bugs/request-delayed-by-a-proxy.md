@@ -29,3 +29,5 @@ write and client, which was not built. A proxy that forwards the close, as the s
 The [confirmation that nginx gives](nginx-hides-close.md) covers presigned uploads too, but needs the proxy's cooperation.
 
 **Tests.** `TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient`. `TestKnownBugPresignedPutThatAProxyDelayedRevivesNoObject` shows what remains.
+
+Parts of this fix are superseded: see [the attempt rule](../attempt-rule.md).
