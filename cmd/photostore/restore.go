@@ -80,20 +80,23 @@ func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339
 
 type restoreCommand struct {
 	lineageFlags
+	rewindFlags
 	Directory            string   `arg:"" optional:"" type:"path" help:"A backup, on the host of the first --meta node. Without it, the data nodes provide everything."`
 	RecoveryKey          string   `type:"existingfile" placeholder:"FILE" help:"The recovery key, if the backup is encrypted."`
 	FormerMembersStopped bool     `help:"State that the members of the lost group that do not answer will stay stopped."`
 	AcceptLoss           bool     `help:"The last resort if the recovery log has a gap: restore only the backup, or the log before the gap. Later changes are lost, and the cluster stays closed."`
-	Until                pastTime `placeholder:"TIME" help:"Replay a directory of backup --follow only up to this time, such as 2027-01-08T14:05:00Z or 90m for 90 minutes ago."`
-	DryRun               bool     `help:"Build the index in a temporary directory on this host, and change nothing."`
+	Until                pastTime `placeholder:"TIME" help:"Return every object to its state at this time, by new commits. It needs the directory of backup --follow, and takes a time such as 2027-01-08T14:05:00Z or 90m for 90 minutes ago."`
+	DryRun               bool     `help:"Build the index in a temporary directory on this host, and change nothing. With --until or --revert, print the plan."`
 }
 
 func (c *restoreCommand) Validate() error {
 	switch {
-	case c.Directory == "" && (c.RecoveryKey != "" || !c.Until.IsZero()):
+	case c.Revert != "" && (c.Directory != "" || !c.Until.IsZero() || c.AcceptLoss):
+		return errors.New("--revert names its own backup, and excludes a directory, --until and --accept-loss")
+	case c.Directory == "" && c.Revert == "" && (c.RecoveryKey != "" || !c.Until.IsZero()):
 		return errors.New("--recovery-key and --until need the directory of a backup")
-	case !c.Until.IsZero() && !c.AcceptLoss && !c.DryRun:
-		return errors.New("--until takes back acknowledged changes, and needs --accept-loss")
+	case c.Only != "" && !c.isRewind():
+		return errors.New("--only needs --until or --revert, and excludes --accept-loss")
 	}
 	return nil
 }
@@ -109,14 +112,20 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	}
 	transport := rpc.NewClient(credentials)
 	defer transport.Close()
-	if c.DryRun && c.Directory == "" {
-		return c.rehearseRestore(ctx, transport, credentials)
-	} else if c.DryRun {
-		return c.previewRestore(ctx, recoveryKey)
-	}
 	request := &wire.RestoreRequest{
-		Addresses: c.Meta, Directory: c.Directory, RecoveryKey: wire.SecretText(recoveryKeyText),
+		Addresses: c.Meta, Directory: cmp.Or(c.Revert, c.Directory), RecoveryKey: wire.SecretText(recoveryKeyText),
 		AcceptsLoss: c.AcceptLoss, AreFormerMembersStopped: c.FormerMembersStopped,
+	}
+	switch {
+	case c.isRewind():
+		if err := c.restoreLostIndex(ctx, transport, request); err != nil {
+			return err
+		}
+		return c.rewindObjects(ctx, recoveryKey)
+	case c.DryRun && c.Directory == "":
+		return c.rehearseRestore(ctx, transport, credentials)
+	case c.DryRun:
+		return c.previewRestore(ctx, recoveryKey)
 	}
 	if !c.Until.IsZero() {
 		request.Until = new(c.Until.UnixMicro())
@@ -155,8 +164,7 @@ func (c *restoreCommand) callRestore(
 	return consensus.CallStartingNode(ctx, transport, method, c.Meta[0], request, nodeStartTimeout)
 }
 
-// reportExactRestore returns once the cluster serves.
-func (c *restoreCommand) reportExactRestore(ctx context.Context, response *wire.RestoreResponse) error {
+func (c *restoreCommand) waitUntilRestoredClusterServes(ctx context.Context) error {
 	client, err := c.connect()
 	if err != nil {
 		return err
@@ -164,6 +172,13 @@ func (c *restoreCommand) reportExactRestore(ctx context.Context, response *wire.
 	defer client.Close()
 	if _, err := waitForDataNodes(ctx, client); err != nil {
 		return fmt.Errorf("the index is restored, but: %w", err)
+	}
+	return nil
+}
+
+func (c *restoreCommand) reportExactRestore(ctx context.Context, response *wire.RestoreResponse) error {
+	if err := c.waitUntilRestoredClusterServes(ctx); err != nil {
+		return err
 	}
 	switch {
 	case c.JSON:

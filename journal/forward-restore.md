@@ -1,0 +1,37 @@
+# Taking back a mistake without rewinding the index
+
+## Problem
+
+`restore --until` used to replace the index by an earlier one. That needed empty metadata nodes and an outage, brought revoked access keys
+back, returned to an outdated placement map, and left every later upload for a search of the disks. Most of salvage existed for it. An exact
+recovery removes the other reason for that search, but not this one.
+
+## Design
+
+The command builds the former index in a temporary directory, compares it with the running one, and commits the differences like any client.
+
+- **Compare the indexes, and do not read the later log.** The log would name only the touched keys, but it is not always there: a single
+  backup has none, an archive has gaps, and the last second is only on the metadata nodes. A comparison needs nothing else, handles both
+  `--until` and `--revert`, and sees what an interrupted run has done. It lists every version, which costs less than building the former index.
+- **A listing with attributes.** A change of tags keeps the version ID, so IDs alone are not enough. The row's log index would show it for
+  current versions only, and not before format 4. One lookup for each version would take a thousand times as many reads as the pages do.
+- **A copy keeps the ID of its upload** (`FirstVersion`). A second run therefore recognizes it, also after a re-encryption. Entity tags would
+  do the same, but two contents can have one MD5 digest.
+- **Copy bytes that are pending deletion, and do not relink them.** Relinking would be faster, but a blob moves one way (I2), and collection
+  relies on that. Bytes that a version of the same key still has are linked.
+- **Removed noncurrent versions go to the export bucket.** Adding them to the key in order would make each current for a moment, and a
+  reader would get content that was never current at that time.
+- **Settings and access keys are only listed.** A revocation after the chosen time is usually the response to the mistake.
+- **An archive that ends before the time is refused.** The rewind only printed a note. Now that would take back changes that nobody asked about.
+
+## Limits
+
+A returned object has a new version ID and date. A client's delete during the run leaves no trace in a bucket without versioning, so that key
+can return. An object that was re-encrypted after the time and then deleted is reported as lost once its first blobs are collected, even if
+the later ones are still within the grace period.
+
+## Test
+
+`TestRestoreUntilReturnsToEachTimeOfARandomHistory` sends 360 random changes to buckets with versioning off, on and switching, and returns
+to five times in a shuffled order. Content, entity tag, checksum, metadata, tags and ACL must match, a dry run must predict the counts, and a
+second run must do nothing. It passed with ten further seeds.
