@@ -1,4 +1,4 @@
-# A restore cannot return bytes that have been collected (open)
+# A restore cannot return bytes that have been collected (a limit)
 
 **Found by.** The design of the restore, which recorded it as a limit.
 
@@ -15,7 +15,7 @@ written 50 times. Ten grace periods later, a restore returned the deleted object
 and `check-erased` named the grace period as a holder. It was removed: every cluster with a backup would miss the time for erasure, and deletes would free no space on a full disk for a day.
 A single backup has no retention, so it would still outlive its bytes. An operator who prefers that trade sets `gc-grace`.
 
-**Why the restore does not refuse.** Any delete that was collected after a backup leaves such a version, so a refusal would stop most restores after a loss of the index, for which dropping it is right.
-`restore --dry-run` and `restore --until` [name exactly these versions](restore-lists-repairable-object.md) before anything is dropped, and `finish-restore` counts them and lists them in `--report`.
+**Why the restore does not refuse.** Any delete that was collected after a backup leaves such a version, so a refusal would stop most restores.
+`restore --until` and its dry run name each of them as `lost`.
 
-**Test.** `TestKnownBugRestoreCannotReturnCollectedBytes` in test/salvage is expected to fail.
+**Test.** `TestRestoreUntilKeepsLaterUploadsAndRevocations` in test/restore asserts that line, and that the other objects return.
