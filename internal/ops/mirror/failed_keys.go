@@ -23,7 +23,7 @@ type failedKey struct {
 
 // failureTotals summarizes the rows of kind rowFailed.
 type failureTotals struct {
-	keyCount, taskCount int64
+	keyCount int64
 	// overloadedKeyCount counts the rows with a ChangedAfter. oldestChange is at most each of those, or zero.
 	overloadedKeyCount, oldestChange int64
 }
@@ -34,7 +34,6 @@ func (t *failureTotals) addRow(row failedKey, sign int64) {
 		return
 	}
 	t.keyCount += sign
-	t.taskCount += sign * row.TaskCount
 	if row.ChangedAfter != 0 {
 		t.overloadedKeyCount += sign
 		t.oldestChange = min(row.ChangedAfter, cmp.Or(t.oldestChange, row.ChangedAfter))
@@ -57,7 +56,7 @@ func (u *update) countRetries(retry *task, delta int64) {
 	}
 	row := u.retryChanges[retry.Name]
 	if row.TaskCount += delta; delta > 0 && retry.CountsInLag {
-		row.ChangedAfter = retry.ChangedAfter
+		row.ChangedAfter = min(retry.ChangedAfter, cmp.Or(row.ChangedAfter, retry.ChangedAfter))
 	}
 	u.retryChanges[retry.Name] = row
 }
@@ -80,27 +79,7 @@ func (u *update) storeFailedKeys() {
 	}
 }
 
-func (q *queue) loadRetries() error {
-	rows, err := q.database.NewIter(
-		&pebble.IterOptions{LowerBound: []byte{rowFailed}, UpperBound: []byte{rowFailed + 1}})
-	if err != nil {
-		return err
-	}
-	for rows.First(); rows.Valid() && err == nil; rows.Next() {
-		var row failedKey
-		err = codec.Unmarshal(rows.Value(), &row)
-		q.counters.failures.addRow(row, 1)
-	}
-	if err = errors.Join(err, rows.Close()); err != nil {
-		return err
-	}
-	if q.counters.failures.taskCount != q.counters.TaskCounts[laneRetries] {
-		return q.rebuildFailedKeys()
-	}
-	return nil
-}
-
-// rebuildFailedKeys follows a process of release 0.3.0, which does not maintain the rows of kind rowFailed.
+// rebuildFailedKeys computes failureTotals, and the rows of kind rowFailed, which a queue of release 0.3.0 lacks.
 func (q *queue) rebuildFailedKeys() error {
 	rows, err := q.database.NewIter(
 		&pebble.IterOptions{LowerBound: []byte{byte(laneRetries)}, UpperBound: []byte{byte(laneRetries + 1)}})
@@ -108,7 +87,6 @@ func (q *queue) rebuildFailedKeys() error {
 		return err
 	}
 	err = q.updateTasks(func(u *update) {
-		u.counters.failures = failureTotals{}
 		u.err = u.batch.DeleteRange([]byte{rowFailed}, []byte{rowFailed + 1}, nil)
 	})
 	for rows.First(); rows.Valid() && err == nil; {
@@ -121,11 +99,6 @@ func (q *queue) rebuildFailedKeys() error {
 		})
 	}
 	return errors.Join(err, rows.Close())
-}
-
-func (q *queue) countFailedKeys() int64 {
-	_, counts := q.getState()
-	return counts.failures.keyCount
 }
 
 // findLagStart returns the time from which the lag covers tasks, in milliseconds since the Unix epoch.

@@ -23,7 +23,7 @@ func TestFailedCountIsExactForManyKeys(t *testing.T) {
 			u.addTask(laneRetries, 0, task{Name: objectName{Key: fmt.Sprint(min(index, keyCount-1))}})
 		}
 	}))
-	require.EqualValues(t, keyCount, q.countFailedKeys())
+	require.EqualValues(t, keyCount, q.counters.failures.keyCount)
 }
 
 func TestFailedCountFollowsRetriesOfAnEarlierRelease(t *testing.T) {
@@ -43,10 +43,10 @@ func TestFailedCountFollowsRetriesOfAnEarlierRelease(t *testing.T) {
 	defer q.database.Close()
 	_, tasks := takeKeys(t, q, laneRetries, 10)
 	for index, expectedCount := range []int64{2, 2, 1} {
-		require.Equal(t, expectedCount, q.countFailedKeys())
+		require.Equal(t, expectedCount, q.counters.failures.keyCount)
 		require.NoError(t, q.updateTasks(func(u *update) { u.removeTask(tasks[index]) }))
 	}
-	require.Zero(t, q.countFailedKeys())
+	require.Zero(t, q.counters.failures.keyCount)
 }
 
 func TestFullDestinationEndsAComparisonAndKeepsTheLag(t *testing.T) {

@@ -19,7 +19,7 @@ type keySyncKey struct{}
 // has applied a later one with a higher number (invariant I6), so a write without a definite answer cannot undo
 // the write that follows it. The number comes from the clock, so that it also grows across a restart. Where it
 // wraps, and at any other store, the rechecks correct a late write.
-func numberAttempt(ctx context.Context, request *http.Request) {
+func numberAttempt(ctx context.Context, request *http.Request, signingTime time.Time) {
 	s, isForKey := ctx.Value(keySyncKey{}).(*keySync)
 	if !isForKey || request.Method == http.MethodGet || request.Method == http.MethodHead ||
 		request.URL.Query().Has("partNumber") { // Parts are concurrent, and change no object.
@@ -27,7 +27,11 @@ func numberAttempt(ctx context.Context, request *http.Request) {
 	}
 	number := int64(1) // The destination stores a row only for a higher one.
 	if s.mayHaveLateWrite {
-		number = 2 + time.Now().UnixNano()/int64(attemptNumberInterval)%(math.MaxUint16-1)
+		s.lastRetrySecond.Store(signingTime.Unix())
+	}
+	// The destination would take a first attempt in the second of a retry for the late one.
+	if s.mayHaveLateWrite || signingTime.Unix() == s.lastRetrySecond.Load() {
+		number = 2 + signingTime.UnixNano()/int64(attemptNumberInterval)%(math.MaxUint16-1)
 	}
 	digest := sha256.Sum256([]byte(request.URL.Path))
 	request.Header.Set("Amz-Sdk-Invocation-Id", fmt.Sprintf("%x", digest[:16]))

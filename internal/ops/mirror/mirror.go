@@ -94,6 +94,8 @@ type mirror struct {
 	inheritedSequence uint64
 	// historyStart is model.Settings.Format4UpgradedAt.
 	historyStart int64
+	// lastRetrySecond is the Unix time at which numberAttempt last followed a write without a definite answer.
+	lastRetrySecond atomic.Int64
 	// probes lets all workers wait for one probe of an unreachable store.
 	probes singleflight.Group
 	// refusedBuckets has each source bucket whose destination has refused its last listing.

@@ -156,11 +156,11 @@ func openQueue(directory string, logger *slog.Logger) (*queue, error) {
 	if q.clock.startSteadyClock(q.state.Clock); err == nil {
 		q.counters.deletionCount, err = q.countDeletions()
 	}
-	if err == nil {
-		err = q.loadRetries()
-	}
 	if err == nil && q.state.Format > model.NewestFormat {
 		err = fmt.Errorf("the queue in %s has format %d, which needs a newer release", directory, q.state.Format)
+	}
+	if err == nil {
+		err = q.rebuildFailedKeys()
 	}
 	if err != nil {
 		return nil, errors.Join(err, database.Close())

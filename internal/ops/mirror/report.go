@@ -108,7 +108,7 @@ func (m *mirror) buildReport() (model.MirrorReport, error) {
 	taskCounts := counts.TaskCounts
 	report := model.MirrorReport{
 		Name: m.Name, Destination: m.Destination.Endpoint, Directory: m.Directory, CurrentAt: oldestChange,
-		PendingCount: taskCounts[laneChanges], FailedCount: m.queue.countFailedKeys(),
+		PendingCount: taskCounts[laneChanges], FailedCount: counts.failures.keyCount,
 		DelayedCount: counts.deletionCount, HeldCount: taskCounts[laneHeld], HoldReason: stored.HoldReason,
 		IsScanning: isComparing, ErasedUntil: stored.ErasedUntil,
 		RecheckCount: taskCounts[laneRechecks], ClockResetIndex: stored.Clock.ResetIndex,

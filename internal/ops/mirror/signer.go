@@ -22,7 +22,7 @@ func (s requestSigner) SignHTTP(
 	ctx context.Context, credentials aws.Credentials, request *http.Request, payloadHash, service, region string,
 	signingTime time.Time, options ...func(*v4.SignerOptions),
 ) error {
-	numberAttempt(ctx, request)
+	numberAttempt(ctx, request, signingTime)
 	if ctx.Value(reducedWhitespaceKey{}) != nil {
 		defer maps.Copy(request.Header, reduceHeaderWhitespace(request.Header))
 	}

@@ -1,0 +1,30 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyTheUnansweredWriteHasALowerNumberThanItsRetry(t *testing.T) {
+	t.Parallel()
+	m, startedAt := &mirror{}, time.Unix(1e9, 0)
+	getNumber := func(elapsed time.Duration, mayHaveLateWrite bool) (number int) {
+		ctx := context.WithValue(t.Context(), keySyncKey{}, &keySync{mirror: m, mayHaveLateWrite: mayHaveLateWrite})
+		request := httptest.NewRequest(http.MethodPut, "/photos/photo", nil)
+		numberAttempt(ctx, request, startedAt.Add(elapsed))
+		_, err := fmt.Sscanf(request.Header.Get("Amz-Sdk-Request"), "attempt=%d", &number)
+		require.NoError(t, err)
+		return number
+	}
+	require.Equal(t, 1, getNumber(0, false))
+	retryNumber := getNumber(100*time.Millisecond, true)
+	require.Greater(t, retryNumber, 1)
+	require.Greater(t, getNumber(200*time.Millisecond, false), retryNumber, "a later write of the same second")
+	require.Equal(t, 1, getNumber(time.Second, false))
+}
