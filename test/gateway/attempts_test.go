@@ -66,7 +66,8 @@ func TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient(t *testing.T) 
 		return sendRequest("gateway-2", http.MethodPut, "retried", client, signedAt, strings.NewReader("photo"))
 	}
 	require.Equal(t, http.StatusOK, sendPut(now.Add(-2*time.Second)))
-	require.Equal(t, http.StatusNoContent, sendRequest("gateway-1", http.MethodDelete, "retried", otherClient, now, nil))
+	require.Equal(t, http.StatusNoContent,
+		sendRequest("gateway-1", http.MethodDelete, "retried", otherClient, now, nil))
 	time.Sleep(2 * metaclient.MaxUndetectedDelay)
 	require.Equal(t, http.StatusServiceUnavailable, sendPut(now.Add(-3*time.Second)))
 	time.Sleep(time.Second)

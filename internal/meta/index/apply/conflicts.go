@@ -89,7 +89,8 @@ func (t *Transaction) openKey(target indexcmd.ObjectKey, knownIndex model.LogInd
 			changed, knownIndex)
 	}
 	key := keyState{ObjectKey: target, bucket: bucket, current: current, writtenIndex: writtenIndex}
-	key.overtakingEdits = t.removeOvertakingEdits(func(upload indexcmd.UploadRef) bool { return upload.Target == target })
+	isOfKey := func(upload indexcmd.UploadRef) bool { return upload.Target == target }
+	key.overtakingEdits = t.removeOvertakingEdits(isOfKey)
 	return key, nil
 }
 
