@@ -9,6 +9,8 @@ type Effect struct {
 	IsGlobal bool
 	// ChangesUploads means that no lookup is affected, but a listing of uploads or parts.
 	ChangesUploads bool
+	// ChangesSettings means that no lookup is affected, but a setting is.
+	ChangesSettings bool
 }
 
 // GetEffect is conservative: a command that it does not list is global.
@@ -22,10 +24,21 @@ func (c *Command) GetEffect() Effect {
 	case c.CreateUpload != nil, c.StageBlob != nil, c.PutPart != nil, c.AbortUpload != nil,
 		c.ForbidBackdating != nil:
 		return Effect{ChangesUploads: true}
+	case c.UpdateSettings != nil && !c.UpdateSettings.changesLookups():
+		return Effect{ChangesSettings: true}
 	case c.MapChange != nil, c.UpdateMirror != nil, c.SetLogNodes != nil, c.UpdateGateways != nil:
 		return Effect{}
 	}
 	return Effect{IsGlobal: true}
+}
+
+// changesLookups is true for every field that it does not list.
+func (u *UpdateSettings) changesLookups() bool {
+	return *u != UpdateSettings{
+		BackgroundBytesPerSecond: u.BackgroundBytesPerSecond, BackgroundPaused: u.BackgroundPaused,
+		CollectionEnabled: u.CollectionEnabled, IndexFull: u.IndexFull, MovementVnodes: u.MovementVnodes,
+		LastBackupAt: u.LastBackupAt, IsArchive: u.IsArchive,
+	}
 }
 
 func (m *Maintenance) getEffect() Effect {

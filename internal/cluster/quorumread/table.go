@@ -26,7 +26,7 @@ type ChangeTable struct {
 	globalChange atomic.Uint64
 	keyChanges   [slotCount]atomic.Uint64
 	// These tell a member which entry of its own view must be stored before it answers (package commit).
-	configChange, clientChange, controlChange atomic.Uint64
+	configChange, clientChange, controlChange, settingsChange atomic.Uint64
 }
 
 func raiseIndex(value *atomic.Uint64, index uint64) { value.Store(max(value.Load(), index)) }
@@ -53,6 +53,9 @@ func (t *ChangeTable) RecordEffects(index uint64, effects []indexcmd.Effect) {
 			raiseIndex(&t.clientChange, index)
 		case effect.ChangesUploads:
 			raiseIndex(&t.clientChange, index)
+		case effect.ChangesSettings:
+			raiseIndex(&t.settingsChange, index)
+			raiseIndex(&t.controlChange, index)
 		default:
 			raiseIndex(&t.controlChange, index)
 		}
@@ -64,11 +67,16 @@ func (t *ChangeTable) FindKeyChange(key string) model.LogIndex {
 	return max(t.GetConfigChange(), model.LogIndex(t.keyChanges[ComputeSlot(key)].Load()))
 }
 
-// GetConfigChange bounds the last change to a bucket, an access key or a setting.
+// GetConfigChange bounds the last change to a bucket, an access key or anything else that every lookup reads.
 func (t *ChangeTable) GetConfigChange() model.LogIndex { return model.LogIndex(t.configChange.Load()) }
 
 // GetClientChange bounds the last change to those, to a key or to an upload.
 func (t *ChangeTable) GetClientChange() model.LogIndex { return model.LogIndex(t.clientChange.Load()) }
+
+// GetSettingsChange bounds the last change to a setting that GetConfigChange omits.
+func (t *ChangeTable) GetSettingsChange() model.LogIndex {
+	return model.LogIndex(t.settingsChange.Load())
+}
 
 // GetControlChange bounds the last change to anything but keys and uploads, such as the placement map and the floor.
 func (t *ChangeTable) GetControlChange() model.LogIndex {

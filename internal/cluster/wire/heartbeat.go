@@ -91,6 +91,8 @@ type HeartbeatReply struct {
 	Interval time.Duration `cbor:"4,keyasint"`
 	// MaxNodeID is ring.Map.GetMaxNodeID.
 	MaxNodeID model.NodeID `cbor:"55,keyasint,omitempty"`
+	// IsWithheld means that the recovery log has not stored the view, and that only State and Interval are set.
+	IsWithheld bool `cbor:"500,keyasint,omitempty"`
 	// TailRelease is sent to a node that is no log node, once a segment covers every frame that it was sent as one.
 	// The node erases its frames, unless it has received a greater one meanwhile.
 	TailRelease *recoverylog.Position `cbor:"520,keyasint,omitempty"`

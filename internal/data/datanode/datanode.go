@@ -91,6 +91,7 @@ type node struct {
 	heartbeatAnsweredAt atomic.Pointer[time.Time]
 	// heartbeatError is the outcome of the last heartbeat.
 	heartbeatError  atomic.Pointer[error]
+	waitsForLog     atomic.Bool
 	queuedReadCount atomic.Int32
 	// handlers tracks the goroutines that the inline handlers start.
 	handlers sync.WaitGroup
@@ -252,6 +253,9 @@ func (n *node) checkReadiness() error {
 	}
 	if err := n.reachability.failure.Load(); err != nil {
 		return *err
+	}
+	if n.waitsForLog.Load() {
+		return nil
 	}
 	if err := n.heartbeatError.Load(); err != nil && *err != nil {
 		return fmt.Errorf("the last heartbeat failed: %w", *err)

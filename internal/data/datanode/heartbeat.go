@@ -2,6 +2,7 @@ package datanode
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,6 +19,9 @@ const (
 	// its registration or for a leader. After that the leader sets it.
 	minHeartbeatDelay = 20 * time.Millisecond
 	maxRetryDelay     = 500 * time.Millisecond
+	// After logWaitTimeout, a node that waits only for other log nodes is ready. It serves reads, and an operator may
+	// start the others only after it.
+	logWaitTimeout = 3 * time.Second
 	// errorLogInterval bounds how often a lasting heartbeat failure is logged.
 	errorLogInterval = time.Minute
 )
@@ -27,6 +31,7 @@ const (
 func (n *node) sendHeartbeats(ctx context.Context) {
 	var backoff wait.Backoff
 	errorLog := rate.Sometimes{Interval: errorLogInterval}
+	lastServedAt := time.Now()
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		request := n.membership.BuildRequest()
 		n.addHealth(&request.Report)
@@ -47,6 +52,10 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 			return 0
 		}
 		n.heartbeatError.Store(&err)
+		if (err == nil && !reply.IsWithheld) || (err != nil && !strings.Contains(err.Error(), wire.WriteQuorumReason)) {
+			lastServedAt = time.Now()
+		}
+		n.waitsForLog.Store(time.Since(lastServedAt) >= logWaitTimeout)
 		if err != nil {
 			errorLog.Do(func() { n.logger.Warn("heartbeat failed", "error", err) })
 		} else if n.membership.HasAssignment() {

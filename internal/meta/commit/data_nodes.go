@@ -58,10 +58,26 @@ func (c *Core) listDataAddresses() (addresses []string) {
 	return slices.Compact(addresses)
 }
 
-// isReplaced reports whether the node's tail file is lost for good. A dead node may return, and so is not replaced.
-func (c *Core) isReplaced(node recoverylog.Node) bool {
-	registered, reportedTail := c.config.Index.GetMap().FindNodeByDisk(node.Disk), c.reports[node.Disk].tail
-	return registered == nil || !hasJoined(registered) || (reportedTail != 0 && reportedTail != node.Tail)
+// isLost reports whether the log may go on without the node, although the others are no write quorum.
+//
+// A tail file that was replaced never answers a seal again. A node that is only dead may, so the log leaves it only
+// for a new set, and only while the cluster has the nodes with which it must take writes (promise P6). A rollback to
+// before that change then goes unnoticed if nothing but the dead nodes returns.
+func (c *Core) isLost(node recoverylog.Node) bool {
+	placementMap := c.config.Index.GetMap()
+	registered, report := placementMap.FindNodeByDisk(node.Disk), c.reports[node.Disk]
+	hasOtherTail := report.term == c.status.Term && report.tail != 0 && report.tail != node.Tail
+	if registered == nil || !hasJoined(registered) || hasOtherTail {
+		return true
+	}
+	upCount := 0
+	for other := range placementMap.Nodes() {
+		if hasJoined(other) && !other.Health.IsDown {
+			upCount++
+		}
+	}
+	isChanging := c.getLogNodes().ChangedAt > c.GetStoredIndex()
+	return registered.Health.IsDead && isChanging && upCount >= placementMap.GetReplicaCount()
 }
 
 func hasJoined(node *ring.Node) bool {

@@ -46,7 +46,7 @@ func (l *leadership) startFrame() {
 	header := frame.Header
 	sendFrame := newFrameSender(c.startCall, frame, key, func() { l.handleRefusal(w) })
 	l.sender.startDelivery(&delivery{
-		nodes: header.Nodes, isReplaced: c.isReplaced,
+		nodes: header.Nodes, isLost: c.isLost,
 		send: func(node recoverylog.Node, address string, done func(error)) {
 			sendFrame(node, address, func(err error) {
 				if err == nil {
@@ -115,8 +115,8 @@ func (l *leadership) probeLogNodes(logNodes *indexcmd.LogNodes) {
 		startCall(c.startCall, address, request, func(state *wire.TailState, err error) {
 			if err == nil && state.Tail != node.Tail {
 				err = errOtherTail
-			} else if err == nil && w != nil && state.PromisedEpoch > w.epoch {
-				l.handleRefusal(w)
+			} else if err == nil {
+				l.highestEpoch = max(l.highestEpoch, state.PromisedEpoch)
 			}
 			done(err)
 		})

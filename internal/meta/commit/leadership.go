@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -38,6 +39,8 @@ type leadership struct {
 	// writer is nil without an epoch.
 	writer *frameWriter
 	sender *sender
+	// highestEpoch is the highest one that a probe has found.
+	highestEpoch recoverylog.Epoch
 }
 
 func newLeadership(c *Core) *leadership {
@@ -52,13 +55,7 @@ func newLeadership(c *Core) *leadership {
 func (l *leadership) advance() {
 	logNodes := l.core.getLogNodes()
 	if !l.progress.IsConfirmed && !l.hasSealed {
-		if inherited, isFound := l.pollVoters(); isFound {
-			l.confirmTerm("the voters remember the former leader")
-			l.progress.Stored, l.search = inherited.Stored, nil
-			if inherited.Epoch != 0 {
-				l.progress.Epoch, l.writer = inherited.Epoch, newFrameWriter(inherited.Epoch, inherited.Stored)
-			}
-		}
+		l.inheritEpoch(logNodes.Current)
 	}
 	if len(logNodes.Current.Nodes) == 0 {
 		l.dropEpoch()
@@ -71,12 +68,36 @@ func (l *leadership) advance() {
 		// The voters have missed a change of the log nodes, and so perhaps a change of the epoch.
 		l.dropEpoch()
 	}
+	if l.writer != nil && l.highestEpoch > l.writer.epoch {
+		l.handleRefusal(l.writer)
+	}
 	if l.writer == nil && (l.progress.IsConfirmed || l.inheritance.isOver || l.hasSealed) {
 		l.advanceSearch(logNodes)
 	}
 	l.sender.advance()
 	l.startFrame()
 	l.probeLogNodes(logNodes)
+}
+
+// inheritEpoch confirms the term if the voters allow that. It first lets the log nodes report a higher epoch, since a
+// restore may have replaced this group meanwhile. Reads must continue without them, so it waits only briefly.
+func (l *leadership) inheritEpoch(set recoverylog.NodeSet) {
+	inherited, isFound := l.pollVoters()
+	isUndecided := func(node recoverylog.Node) bool { return l.sender.getPeer(node).endedAt.IsZero() }
+	if !l.inheritance.isOver && !set.IsSealQuorum(l.sender.isAnswering) && slices.ContainsFunc(set.Nodes, isUndecided) {
+		return
+	}
+	switch {
+	case !isFound:
+	case inherited.Epoch != 0 && l.highestEpoch > inherited.Epoch:
+		l.revokeConfirmation()
+	default:
+		l.confirmTerm("the voters remember the former leader")
+		l.progress.Stored, l.search = inherited.Stored, nil
+		if inherited.Epoch != 0 {
+			l.progress.Epoch, l.writer = inherited.Epoch, newFrameWriter(inherited.Epoch, inherited.Stored)
+		}
+	}
 }
 
 func (l *leadership) confirmTerm(reason string) {
@@ -124,13 +145,13 @@ func (l *leadership) advanceSearch(logNodes *indexcmd.LogNodes) {
 		l.progress.Stored = end.Previous
 	}
 	if phase == PhaseDone {
-		start := c.findEntry(logNodes.ChangedAt)
+		start := c.findEntry(getEarliestStart(logNodes))
 		if end != nil {
 			start = end.Last
 		}
 		c.config.Logger.Info("began an epoch of the recovery log", "epoch", l.search.GetEpoch(), "index", start.Index)
 		l.writer, l.search, l.isConfirmedBySeal = newFrameWriter(l.search.GetEpoch(), start), nil, false
-		l.writer.needsFrame = true
+		l.writer.needsFrame, l.highestEpoch = true, 0
 	}
 }
 
@@ -138,7 +159,7 @@ func (c *Core) newSearch(logNodes *indexcmd.LogNodes, awaitsOnlyOwnSets bool) *S
 	state := c.config.Index.GetState()
 	return NewSearch(SearchConfig{
 		Cluster: state.Cluster, Network: c.startCall, ReadClock: c.config.ReadClock, Random: c.config.Random,
-		ListAddresses: c.listDataAddresses, ListKeys: c.config.Index.ListDataKeys, IsReplaced: c.isReplaced,
+		ListAddresses: c.listDataAddresses, ListKeys: c.config.Index.ListDataKeys, IsLost: c.isLost,
 		OwnSets: []recoverylog.NodeSet{logNodes.Former, logNodes.Current}, AwaitsOnlyOwnSets: awaitsOnlyOwnSets,
 		IsObsolete: func(header *recoverylog.FrameHeader) bool {
 			return header.Lineage < state.Lineage ||

@@ -109,7 +109,8 @@ func (c *Core) describeInheritance(request *wire.ProgressRequest) (*wire.LogProg
 // Raft's argument that a leader has every committed entry needs a majority of votes from members that have forgotten
 // nothing. A disk is rolled back only between two processes, so it holds for the voters that had caught up with a
 // confirmed leader before they voted. A member that merely follows the leader does not count: the leader may have
-// overwritten an entry that only it and the former leader held.
+// overwritten an entry that only it and the former leader held. And the leader's log must have ended in the newest
+// confirmed term, since an entry of an unconfirmed one makes any log look up to date.
 type inheritance struct {
 	// answers holds the progress of each voter that has answered, and nil while a call is pending.
 	answers map[string]*wire.LogProgress
@@ -149,7 +150,13 @@ func (l *leadership) pollVoters() (inherited wire.LogProgress, isFound bool) {
 	}
 	voterCount := len(c.status.Voters)
 	poll.isOver = voterCount-refusedCount <= voterCount/2 || now.Sub(l.startedAt) >= inheritanceTimeout
-	return inherited, confirmedCount > voterCount/2
+	if confirmedCount <= voterCount/2 {
+		return inherited, false
+	}
+	termStarts := c.config.Storage.GetHistory().SliceThrough(uint64(c.status.Witness.Index)).TermStarts
+	isFound = len(termStarts) >= 2 && termStarts[len(termStarts)-2].Term == inherited.Term
+	poll.isOver = poll.isOver || !isFound
+	return inherited, isFound
 }
 
 func (c *Core) requestInheritance(address string, term uint64, done func(*wire.LogProgress, error)) {

@@ -57,8 +57,10 @@ func findLastChange(changes *quorumread.ChangeTable, query *indexquery.Query) mo
 	case query.ListBuckets, query.ListAccessKeys, query.DataKeys, query.Restores:
 		return changes.GetConfigChange()
 	case query.ListObjects != nil, query.ListUploads != nil, query.ListParts != nil, query.Manifests != nil,
-		query.BucketUsage, query.Settings:
+		query.BucketUsage:
 		return changes.GetClientChange()
+	case query.Settings:
+		return max(changes.GetClientChange(), changes.GetSettingsChange())
 	case query.MapSince != nil:
 		return changes.GetControlChange()
 	}
@@ -95,13 +97,21 @@ func (c *Core) AnswerQuorumRead(
 	return response, nil
 }
 
-// FinishHeartbeat completes a reply, whose assignment and settings let a data node delete blobs.
-func (c *Core) FinishHeartbeat(reply *wire.HeartbeatReply, done func(error)) {
+// FinishHeartbeat completes the reply to request, whose assignment and settings direct a data node's deletions.
+//
+// A process registers only after it has had a reply, and the log may need it as a new log node. So one without an
+// assignment gets at least the bare state.
+func (c *Core) FinishHeartbeat(request *wire.HeartbeatRequest, reply *wire.HeartbeatReply, done func(error)) {
 	changes := c.config.Storage.GetChanges()
 	// The map and the settings were read after the state.
 	_, appliedIndex := c.config.Index.GetLogNodes()
 	lastChange := min(max(changes.GetControlChange(), changes.GetConfigChange()), appliedIndex)
 	c.AwaitStored(lastChange, placementTimeout, func(err error) {
+		if err != nil && request.AssignmentEpoch == 0 {
+			*reply = wire.HeartbeatReply{State: c.DescribeState(reply.State), Interval: reply.Interval, IsWithheld: true}
+			c.AwaitStored(0, placementTimeout, done)
+			return
+		}
 		reply.State = c.DescribeState(reply.State)
 		done(err)
 	})

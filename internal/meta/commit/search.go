@@ -52,8 +52,8 @@ type SearchConfig struct {
 	AwaitsOnlyOwnSets bool
 	// IsObsolete selects the frames that are known not to end the log.
 	IsObsolete func(*recoverylog.FrameHeader) bool
-	// IsReplaced selects the log nodes whose files are lost for good.
-	IsReplaced func(recoverylog.Node) bool
+	// IsLost selects the log nodes without which the last frame may be stored again.
+	IsLost func(recoverylog.Node) bool
 }
 
 // Search finds the end of the recovery log, and begins an epoch there. It is not safe for concurrent use.
@@ -80,7 +80,8 @@ type searchRound struct {
 	// dueTimes holds the time of the next call to each address, or zero while a call is pending.
 	dueTimes     map[string]time.Time
 	highestEpoch recoverylog.Epoch
-	end          *recoverylog.FrameHeader
+	// end is greatest, unless that is obsolete. A lower frame may then be from a history that was given up.
+	greatest, end *recoverylog.FrameHeader
 }
 
 type searchAnswer struct {
@@ -159,10 +160,11 @@ func (s *Search) acceptAnswer(answer searchAnswer) {
 	if s.phase != PhaseReading && s.phase != PhaseSealing {
 		return
 	}
-	newest := answer.Newest
-	isCandidate := newest != nil && (s.config.IsObsolete == nil || !s.config.IsObsolete(newest))
-	if isCandidate && (round.end == nil || compareFrames(newest, round.end) > 0) {
-		round.end = newest
+	if newest := answer.Newest; newest != nil && (round.greatest == nil || compareFrames(newest, round.greatest) > 0) {
+		round.greatest, round.end = newest, newest
+		if s.config.IsObsolete != nil && s.config.IsObsolete(newest) {
+			round.end = nil
+		}
 	}
 	sets := s.listAwaitedSets()
 	isAwaited := func(set recoverylog.NodeSet) bool { return !set.IsSealQuorum(s.hasAnswered) }
@@ -274,7 +276,7 @@ func (s *Search) storeEnd(frame recoverylog.Frame) {
 	round := s.round
 	frame.Header.Epoch, frame.Header.Acknowledged = s.epoch, nil
 	s.sender.startDelivery(&delivery{
-		nodes: frame.Header.Nodes, isReplaced: s.config.IsReplaced,
+		nodes: frame.Header.Nodes, isLost: s.config.IsLost,
 		send: newFrameSender(s.config.Network, &frame, findKey(s.config.ListKeys(), frame.Entries.Seal.Key), func() {
 			if round == s.round && s.phase == PhaseStoring {
 				s.beginRound(PhaseReading, 0)

@@ -58,10 +58,10 @@ type sendFunc func(node recoverylog.Node, address string, done func(error))
 type delivery struct {
 	nodes recoverylog.NodeSet
 	send  sendFunc
-	// isReplaced, unless nil, selects the nodes that will never answer a seal again. They count towards the quorum
-	// if the others cannot form one, because every seal quorum still contains a node that has the request.
-	isReplaced func(recoverylog.Node) bool
-	complete   func()
+	// isLost, unless nil, selects the nodes that will never answer a seal again. They count towards the quorum if the
+	// others cannot form one, because every seal quorum still contains a node that has the request.
+	isLost   func(recoverylog.Node) bool
+	complete func()
 
 	states     map[recoverylog.TailID]callState
 	hedgeAt    time.Time
@@ -136,8 +136,8 @@ func (s *sender) advance() {
 		}
 		s.extendDelivery(extraCount)
 		mayStillStore := func(node recoverylog.Node) bool { return !isStored(node) && s.isNotFailing(node) }
-		isCovered := func(node recoverylog.Node) bool { return isStored(node) || d.isReplaced(node) }
-		if d.isReplaced == nil || slices.ContainsFunc(d.nodes.Nodes, mayStillStore) || !d.nodes.IsWriteQuorum(isCovered) {
+		isCovered := func(node recoverylog.Node) bool { return isStored(node) || d.isLost(node) }
+		if d.isLost == nil || slices.ContainsFunc(d.nodes.Nodes, mayStillStore) || !d.nodes.IsWriteQuorum(isCovered) {
 			return
 		}
 	}

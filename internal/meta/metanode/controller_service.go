@@ -56,7 +56,7 @@ func (n *node) handleHeartbeat(ctx context.Context, request *wire.HeartbeatReque
 	}
 	reply, err := runner.HandleHeartbeat(request)
 	if err == nil {
-		err = n.awaitCore(ctx, func(done func(error)) { n.commits.FinishHeartbeat(reply, done) })
+		err = n.awaitCore(ctx, func(done func(error)) { n.commits.FinishHeartbeat(request, reply, done) })
 	}
 	if err != nil {
 		return nil, err

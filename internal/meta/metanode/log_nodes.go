@@ -14,12 +14,12 @@ func (n *leaderTerm) GetLogView() *controller.LogView {
 		return nil
 	}
 	logNodes, appliedIndex := n.index.GetLogNodes()
-	view := &controller.LogView{LogNodes: *logNodes}
-	if header := n.commits.GetStoredHeader(); logNodes.ChangedAt == 0 {
-		view.StoredIndex = appliedIndex
-	} else if header != nil {
-		view.Epoch, view.StoredIndex = header.Epoch, model.LogIndex(header.Last.Index)
-		view.SegmentEnd = model.LogIndex(header.NewestSegment.Last.Index)
+	view := &controller.LogView{LogNodes: *logNodes, StoredIndex: min(appliedIndex, n.commits.GetStoredIndex())}
+	if n.index.GetRecoveryChain().Newest.Last.Index != 0 {
+		view.SegmentEnd = 1 // No segment counts until a stored frame names it.
+	}
+	if header := n.commits.GetStoredHeader(); header != nil {
+		view.Epoch, view.SegmentEnd = header.Epoch, max(view.SegmentEnd, model.LogIndex(header.NewestSegment.Last.Index))
 	}
 	return view
 }

@@ -253,7 +253,7 @@ func (c *Core) notePeerLog(id uint64, lastEntry model.EntryID, isStalled bool) {
 
 // isElectable applies rules 3 and 4 to a candidate whose log ends at lastEntry.
 func (c *Core) isElectable(lastEntry model.EntryID) bool {
-	if lastEntry.IsBefore(c.recovery.knownCommittedEntry) {
+	if lastEntry.IsBefore(c.recovery.knownCommittedEntry) || c.getCommittedHistory().Contradicts(lastEntry) {
 		return false
 	}
 	if c.record.Applied.Term > c.recovery.startTerm {

@@ -1,0 +1,165 @@
+package commit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+)
+
+// startServingGroup returns a group that has acknowledged a commit of the key "first".
+func startServingGroup(t *testing.T, nodeCount int) (*world, *group) {
+	w := newWorld(t, 1, nodeCount)
+	g := w.startGroup(w.shown)
+	w.run(time.Second, g)
+	w.requireCommit(g, "first")
+	return w, g
+}
+
+func (w *world) requireCommit(g *group, key string) {
+	w.t.Helper()
+	outcome := g.getLeader().commit(key)
+	w.run(0, g)
+	require.NoError(w.t, *outcome)
+}
+
+func (w *world) setTailsDown(isDown bool, indexes ...int) {
+	for _, index := range indexes {
+		w.tails[index].isDown = isDown
+	}
+}
+
+func TestFrameGoesToAQuorumAndOneSpareNode(t *testing.T) {
+	for nodeCount, expectedCount := range map[int]int{1: 1, 3: 3, 6: 4, 12: 4} {
+		w, g := startServingGroup(t, nodeCount)
+		g.getLeader().commit("second")
+		appendCount := 0
+		for _, call := range w.calls {
+			if _, isAppend := call.Request.(*wire.AppendFrameRequest); isAppend {
+				appendCount++
+			}
+		}
+		require.Equal(t, expectedCount, appendCount, "%d nodes", nodeCount)
+	}
+}
+
+func TestFrozenDomainDelaysOnlyTheFirstCommits(t *testing.T) {
+	w, g := startServingGroup(t, 12)
+	for index := 0; index < len(w.tails); index += 3 {
+		w.tails[index].isFrozen = true
+	}
+	for range 4 {
+		outcome := g.getLeader().commit("delayed")
+		w.run(2*hedgeDelay, g)
+		require.NoError(t, *outcome)
+	}
+	w.run(probeInterval, g)
+	for range 20 {
+		w.requireCommit(g, "prompt")
+	}
+}
+
+func TestCommitsAreRefusedAndReadsContinueWithoutAWriteQuorum(t *testing.T) {
+	w, g := startServingGroup(t, 3)
+	w.setTailsDown(true, 1, 2)
+	unstored := g.getLeader().commit("unstored")
+	w.run(0, g)
+	require.Equal(t, model.CodeOutcomeUnknown, model.CodeOf(*unstored))
+
+	for _, leader := range g.members {
+		g.elect(leader)
+		w.run(inheritanceTimeout, g)
+		entryCount := len(g.log)
+		require.ErrorContains(t, *leader.commit("refused"), "2 log nodes are silent (data-2, data-3)")
+		require.Len(t, g.log, entryCount)
+		for _, m := range g.members {
+			require.NoError(t, *m.lookUp("first"))
+			require.ErrorContains(t, *m.lookUp("unstored"), wire.WriteQuorumReason)
+		}
+	}
+	w.setTailsDown(false, 1)
+	w.run(2*retryDelay, g)
+	require.NoError(t, *g.members[0].lookUp("unstored"))
+	w.requireCommit(g, "last")
+}
+
+func TestFailoverKeepsTheEpochUnlessAVoterHasRestarted(t *testing.T) {
+	w, g := startServingGroup(t, 3)
+	epoch := w.tails[0].promised
+	g.elect(g.members[1])
+	w.run(TickInterval, g)
+	w.requireCommit(g, "inherited")
+	require.Equal(t, epoch, w.tails[0].promised)
+
+	// The third member has run all the time, but the leader may have overwritten an entry of its log.
+	g.members[0].restart()
+	g.elect(g.members[1])
+	g.members[0].status.HasElectedLeader, g.members[2].status.HasElectedLeader = true, false
+	w.run(TickInterval, g)
+	w.requireCommit(g, "sealed")
+	require.Greater(t, w.tails[0].promised, epoch)
+}
+
+func TestRolledBackGroupFencesItselfAndDisturbsNobody(t *testing.T) {
+	w, g := startServingGroup(t, 3)
+	epoch, stale := w.tails[0].promised, w.startGroup(g.log[:len(g.log)-1])
+	w.run(time.Second, g, stale)
+	require.True(t, stale.getLeader().status.IsFenced)
+	require.Equal(t, epoch, w.tails[0].promised)
+	w.requireCommit(g, "second")
+}
+
+func TestGroupOutlivesAnAbandonedRestoreButNotAFinishedOne(t *testing.T) {
+	w, g := startServingGroup(t, 3)
+	sealLog := func() *Search {
+		search := w.newSearch()
+		for search.GetPhase() != PhaseDone {
+			w.advanceRestore(search)
+			w.run(0)
+		}
+		return search
+	}
+	sealLog()
+	w.run(time.Second, g)
+	w.requireCommit(g, "second")
+
+	restored := w.advanceRestore(sealLog())
+	w.run(time.Second, restored)
+	g.elect(g.members[1])
+	reads := []*error{g.members[1].lookUp("first"), g.members[2].lookUp("first")}
+	w.run(WaitTimeout, g)
+	require.True(t, g.getLeader().status.IsFenced)
+	for _, outcome := range reads {
+		require.Error(t, *outcome)
+	}
+}
+
+// Two of the three nodes answer, but one of them has returned to a snapshot, and the newest frame is on the third.
+func TestRolledBackLogNodeCountsAsSilent(t *testing.T) {
+	w, g := startServingGroup(t, 3)
+	snapshot := *w.tails[1]
+	w.requireCommit(g, "second")
+	w.requireCommit(g, "third")
+	w.setTailsDown(true, 2)
+	oldLog := g.log
+	w.requireCommit(g, "lost")
+
+	*w.tails[1], w.tails[0].isDown, w.tails[2].isDown = snapshot, true, false
+	restarted := w.startGroup(oldLog)
+	w.run(time.Second, restarted)
+	require.ErrorContains(t, *restarted.getLeader().lookUp("lost"), "silent (data-1, data-2)")
+}
+
+// The leader of the skipped term may have been elected by a member with an old disk, and may lack a stored entry.
+func TestNothingIsInheritedAcrossAnUnconfirmedTerm(t *testing.T) {
+	w, g := startServingGroup(t, 3)
+	epoch := w.tails[0].promised
+	g.elect(g.members[1])
+	g.elect(g.members[2])
+	w.run(TickInterval, g)
+	w.requireCommit(g, "sealed")
+	require.Greater(t, w.tails[0].promised, epoch)
+}

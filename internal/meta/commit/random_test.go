@@ -1,0 +1,171 @@
+package commit
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
+)
+
+var scheduleCount = flag.Int("schedules", 300, "the number of seeds in TestRandomSchedulesKeepEveryShownEntry")
+
+const (
+	stepCount = 4000
+	// runningGroupCount is the number of the newest groups that take steps.
+	runningGroupCount = 3
+)
+
+// schedule draws the steps of one seed. Its rates vary between seeds.
+type schedule struct {
+	*world
+	lossRate, changeRate, electionRate, disasterRate float64
+	restore                                          *Search
+	hasReplacedTail                                  bool
+}
+
+func drawElement[Element any](w *world, elements []Element) Element {
+	return elements[w.random.IntN(len(elements))]
+}
+
+// Stale groups, rolled-back groups and restores run at once, while messages are lost, delayed and reordered, and the
+// log nodes fail and change. Afterwards a restore must rebuild all that was shown from the frames, and serve.
+func TestRandomSchedulesKeepEveryShownEntry(t *testing.T) {
+	for seed := range *scheduleCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, uint64(seed), 3*(1+seed%4))
+			first := w.startGroup(w.shown)
+			w.run(time.Second, first)
+			s := &schedule{
+				world: w, lossRate: w.random.Float64() / 4, changeRate: w.random.Float64(),
+				electionRate: w.random.Float64() / 8, disasterRate: w.random.Float64() / 20,
+			}
+			for range stepCount {
+				s.takeStep()
+			}
+			if !s.hasReplacedTail {
+				s.requireRecovery()
+			}
+		})
+	}
+}
+
+func (s *schedule) drawChance(probability float64) bool { return s.random.Float64() < probability }
+
+func (s *schedule) takeStep() {
+	if len(s.calls) > 0 && s.drawChance(0.85) {
+		// The newest calls are the most likely, so that some of the others become very old.
+		index := len(s.calls) - 1 - s.random.IntN(1+s.random.IntN(len(s.calls)))
+		s.deliverCall(index, s.drawChance(s.lossRate), s.drawChance(s.lossRate/4))
+		return
+	}
+	s.now = s.now.Add(time.Duration(s.random.Int64N(int64(TickInterval))))
+	if s.restore != nil && s.advanceRestore(s.restore) != nil {
+		s.restore = nil
+	}
+	g := drawElement(s.world, s.groups[max(0, len(s.groups)-runningGroupCount):])
+	m, leader, key := drawElement(s.world, g.members), g.getLeader(), fmt.Sprint(s.random.IntN(3))
+	leader.core.Tick()
+	switch {
+	case s.drawChance(s.disasterRate):
+		s.startDisaster()
+	case s.drawChance(0.05):
+		for _, t := range s.tails {
+			t.isDown = s.drawChance(s.lossRate * 2)
+		}
+	case s.drawChance(s.electionRate):
+		if s.drawChance(0.3) {
+			drawElement(s.world, g.members).restart()
+		}
+		g.elect(m)
+	case s.drawChance(0.3):
+		m.lookUpInQuorum(key)
+		m.lookUp(key)
+	case !leader.status.IsLeader:
+	case s.drawChance(s.changeRate / 2):
+		s.changeLogNodes(leader)
+	case s.drawChance(0.3):
+		leader.appendEntry("", nil) // The leader's own commands need no write quorum.
+	default:
+		leader.commit(key)
+	}
+}
+
+// changeLogNodes follows the controller's only rule: the former change must be stored.
+func (s *schedule) changeLogNodes(leader *member) {
+	tails := slices.DeleteFunc(slices.Clone(s.tails), func(*tail) bool { return s.drawChance(0.5) })
+	set := s.buildSet(tails)
+	if logNodes, _ := leader.GetLogNodes(); leader.core.GetStoredIndex() >= logNodes.ChangedAt &&
+		set.IsWriteQuorum(func(recoverylog.Node) bool { return true }) {
+		leader.appendEntry("", &set)
+	}
+}
+
+func (s *schedule) startDisaster() {
+	switch log := drawElement(s.world, s.groups[max(0, len(s.groups)-runningGroupCount):]).log; {
+	case len(s.groups) == 1 && s.restore == nil && s.drawChance(0.3):
+		// A lost file takes its promise with it, so no protocol could keep two groups apart that both used it.
+		t := drawElement(s.world, s.tails)
+		*t = tail{node: t.node}
+		t.node.Tail, s.hasReplacedTail = recoverylog.TailID(s.random.Uint64()), true
+		for _, g := range s.groups {
+			heartbeat := &wire.HeartbeatRequest{}
+			heartbeat.Registration.Disk, heartbeat.Registration.Address = t.node.Disk, t.node.Address
+			heartbeat.Report.Tail = &statusapi.Tail{ID: t.node.Tail}
+			_ = g.getLeader().core.ObserveHeartbeat(heartbeat) // A fenced leader refuses it.
+		}
+	case s.drawChance(0.4):
+		s.restore = s.newSearch()
+	default:
+		s.startGroup(log[:max(1, len(log)-s.random.IntN(6))])
+	}
+}
+
+func (s *schedule) requireRecovery() {
+	for _, g := range s.groups {
+		for _, m := range g.members {
+			m.core = nil
+		}
+	}
+	s.calls = nil
+	entries := map[model.EntryID]string{}
+	for _, t := range s.tails {
+		t.isDown = false
+		for _, frame := range t.frames {
+			if frame.Header.Previous != frame.Header.Last {
+				opened, err := frame.Entries.Open(&testKey)
+				require.NoError(s.t, err)
+				maps.Insert(entries, func(yield func(model.EntryID, string) bool) {
+					for _, entry := range opened {
+						yield(entry.ID, string(entry.Proposal))
+					}
+				})
+			}
+		}
+	}
+	search := s.newSearch()
+	var restored *group
+	for attempt := 0; restored == nil; attempt++ {
+		require.Less(s.t, attempt, 10, "the search is in phase %d", search.GetPhase())
+		s.run(0)
+		restored = s.advanceRestore(search)
+	}
+	require.True(s.t, hasPrefix(restored.log, s.shown), "the restored log lacks an entry that was shown")
+	for _, expected := range restored.log[1 : len(restored.log)-1] {
+		require.Contains(s.t, entries, expected.id)
+		require.Equal(s.t, expected.key, entries[expected.id])
+	}
+	s.run(time.Second, restored)
+	outcome := restored.getLeader().commit("last")
+	s.run(0, restored)
+	require.NoError(s.t, *outcome)
+}
