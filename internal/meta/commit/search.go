@@ -209,8 +209,8 @@ func (s *Search) hasAnswered(node recoverylog.Node) bool {
 // ListSilentNodes returns the sorted names of the log nodes of which the search needs some more.
 func (s *Search) ListSilentNodes() (names []string) {
 	isAvailable, sets := s.hasAnswered, s.listAwaitedSets()
-	if s.phase == PhaseStoring {
-		isAvailable, sets = s.sender.isAnswering, []recoverylog.NodeSet{s.round.end.Nodes}
+	if s.sender.current != nil {
+		isAvailable, sets = s.sender.isAnswering, []recoverylog.NodeSet{s.sender.current.nodes}
 	}
 	for _, set := range sets {
 		for _, node := range set.Nodes {
@@ -283,8 +283,14 @@ func (s *Search) storeEnd(frame recoverylog.Frame) {
 			}
 		}),
 		complete: func() {
-			if round == s.round {
+			switch next := frame.Header; {
+			case round != s.round:
+			case slices.Equal(next.Nodes.Nodes, next.NextNodes.Nodes):
 				s.phase = PhaseDone
+			default:
+				// A silent one of the next nodes may hold a later frame, which no search must prefer from now on.
+				next.Previous, next.Nodes = next.Last, next.NextNodes
+				s.storeEnd(recoverylog.Frame{Header: next})
 			}
 		},
 	})
