@@ -33,7 +33,10 @@ func (c client) newWorkspace() workspace {
 	w := workspace{client: c, directory: c.t.TempDir(), photos: generatePhotos(c.t)}
 	require.NoError(c.t, os.Mkdir(filepath.Join(w.directory, "photos"), 0o700))
 	for name, content := range w.photos {
-		require.NoError(c.t, os.WriteFile(filepath.Join(w.directory, "photos", name), []byte(content), 0o600))
+		path := filepath.Join(w.directory, "photos", name)
+		require.NoError(c.t, os.WriteFile(path, []byte(content), 0o600))
+		// As at Amazon S3, a sync repeats the upload of a file that was written within the second of that upload.
+		require.NoError(c.t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)))
 	}
 	return w
 }
