@@ -94,6 +94,8 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 	if clock := status.Clock; clock.Time != 0 {
 		fmt.Fprintf(table, "Time\t%s, %s\n", formatTime(time.UnixMilli(clock.Time)), clock.FormatOffset())
 	}
+	fmt.Fprintf(table, "Recovery\t%s\n", selectText(status.IsRecoverable, "the data nodes can restore the exact index",
+		selectText(status.HasRecoveryGap, "the recovery log has a gap", "not yet recoverable")))
 	if backup := status.Backup; backup != nil {
 		age := time.Duration(backup.AgeSeconds) * time.Second
 		fmt.Fprintf(table, "Backup\t%s\n", selectText(backup.Exists, fmt.Sprint(age, " old"), "none"))

@@ -154,9 +154,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Garbage collection has been off for a day, so no space is reclaimed.
-          remedy: After a restore, run "photostore finish-restore". Otherwise run "photostore collection on".
+          remedy: After "restore --accept-loss", run "photostore finish-restore". Otherwise run "photostore collection on".
+      - alert: PhotostoreNotRecoverable
+        expr: max(photostore_index_recoverable) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The data nodes cannot restore the index if the metadata disks are lost.
+          remedy: Run "photostore status", and read the leader's log. After an upgrade, the first checkpoint of a large index takes hours.
       - alert: PhotostoreBackupTooOld
-        expr: time() - max(photostore_index_last_backup_timestamp_seconds) > 12 * 3600
+        expr: time() - max(photostore_index_last_backup_timestamp_seconds > 0) > 12 * 3600
         for: 2h
         labels: {severity: warning}
         annotations:

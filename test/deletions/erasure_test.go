@@ -56,7 +56,7 @@ func TestErasureIsReportedOnlyOnceNoFileHoldsTheDeletedKey(t *testing.T) {
 		&s3.DeleteObjectInput{Bucket: &versioned.Name, Key: new(key)})
 	require.NoError(t, err)
 	deletedAt := markTime()
-	require.Subset(t, c.ListErasureHolders(deletedAt), []string{"bucket:versioned", "backup:"})
+	require.Subset(t, c.ListErasureHolders(deletedAt), []string{"bucket:versioned", "backup:", "recovery_log:"})
 	for _, id := range []*string{harness.ListVersions(t, versioned)[0].VersionId, marker.VersionId} {
 		_, err := versioned.Client.DeleteObject(t.Context(),
 			&s3.DeleteObjectInput{Bucket: &versioned.Name, Key: new(key), VersionId: id})
@@ -71,6 +71,7 @@ func TestErasureIsReportedOnlyOnceNoFileHoldsTheDeletedKey(t *testing.T) {
 	waitForHolders(t, c, deletedAt, nil, gone, "--no-backups")
 	require.Empty(t, harness.ListFilesContaining(t, key, directories[1:]...))
 	require.Empty(t, harness.ListFilesContaining(t, ciphertext, directories...))
+	require.Empty(t, c.ListHolders([]byte(key)), "no sealed segment has the key")
 	require.Len(t, c.ListErasureHolders(deletedAt, gone, "--backups", backups), 1)
 	c.Run("backup", "--keep=1", backups)
 	require.Empty(t, c.ListErasureHolders(deletedAt, gone, "--backups", backups))

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -75,8 +74,6 @@ func TestConsoleShowsWhatClientsExperience(t *testing.T) {
 	page := openPage(t, startConsole(t, cluster))
 	page.waitForText("title", "^SAFE")
 	page.waitForText("#reads", `WORKING\s+[1-9]\d*/s`)
-	page.waitForText("#advice", "no backup of the index exists")
-	cluster.Run("backup", filepath.Join(t.TempDir(), "backup"))
 	page.waitForText("#advice", "Nothing needs an operator")
 	load.Stop()
 

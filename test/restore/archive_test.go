@@ -18,6 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
@@ -294,4 +295,36 @@ func (c *archivedCluster) requireEncrypted(secrets ...string) {
 		}
 		return err
 	}))
+}
+
+func TestFollowerFillsAGapFromTheRecoveryLog(t *testing.T) {
+	t.Parallel()
+	c := startArchivedCluster(t, 3)
+	c.WaitUntilRecoverable()
+	c.stopFollower()
+	objects := c.bucket.PutRandomObjects("photo", 5, 100)
+	// A change of the log nodes cuts a segment. A member that is refilled has no earlier entry.
+	c.AddNodes(harness.RoleData, 1)
+	c.WaitUntilSettled()
+	for _, name := range c.ListNames(harness.RoleMeta) {
+		c.Wipe(name)
+		c.Start(name)
+		c.WaitForReadiness(name)
+		c.WaitForStatus(func(status *statusapi.Status) error {
+			if status.Safety != statusapi.SafetySafe {
+				return fmt.Errorf("the cluster is %s", status.Safety)
+			}
+			return nil
+		})
+	}
+	c.startFollower()
+	c.WaitUntilArchived(c.directory)
+	chains, err := filepath.Glob(filepath.Join(c.directory, "chain-*"))
+	require.NoError(t, err)
+	require.Len(t, chains, 1)
+	c.stopFollower()
+	c.WipeMetadata()
+	c.restoreArchive("--open")
+	c.WaitForReadiness("gateway-1")
+	c.bucket.RequireObjects(objects)
 }

@@ -95,7 +95,6 @@ func (c *recoverableCluster) describeState() (state []any) {
 func (c *recoverableCluster) restoreAndCompare(expected []any, arguments ...string) {
 	c.t.Helper()
 	require.Contains(c.t, c.Run(append([]string{"restore"}, arguments...)...), "Restored the exact index")
-	c.WaitForReadiness("gateway-1")
 	require.Equal(c.t, expected, c.describeState())
 	c.photos.PutRandomObject("after", 100)
 	c.WaitUntilRecoverable()

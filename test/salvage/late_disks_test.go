@@ -72,7 +72,7 @@ func TestDiskThatStartsAfterAnAdoptionKeepsItsUploads(t *testing.T) {
 	for number := 0; splitKey == "" || len(c.locateObject(splitKey)) == 1; number++ {
 		require.Less(t, number, 40, "no object has blobs on both disks")
 		splitKey = fmt.Sprint("large", number)
-		splitContent = c.photos.PutRandomObject(splitKey, model.MaxContentSize+100)
+		splitContent = c.photos.PutRandomObject(splitKey, 2*model.MaxContentSize)
 	}
 	c.Kill("data-2")
 	c.adoptDisks("data-1")

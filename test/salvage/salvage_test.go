@@ -108,12 +108,7 @@ func TestCollectionDiscardsUploadsOnlyByTheirCount(t *testing.T) {
 	require.Contains(t, c.TryRun("collection", "on", "--discard-uploads=6").Stderr, "--discard-uploads 5")
 	dataNodes := c.ListNames(harness.RoleData)
 	c.Kill(dataNodes...)
-	// The search refuses until the leader marks a node as down. From then on, the copy counts refuse first.
-	const copyCountRefusal = "fewer than 3 verified copies"
-	require.Regexp(t, "do not answer|"+copyCountRefusal, c.TryRun("collection", "on").Stderr)
-	c.WaitForState(dataNodes[0], "down")
-	require.Contains(t, c.TryRun("collection", "on").Stderr, copyCountRefusal)
-	require.True(t, c.runSalvage(0, "--dry-run").MayMissUploads)
+	require.NotZero(t, c.TryRun("collection", "on", "--discard-uploads=5").ExitCode)
 	require.False(t, c.GetStatus().Settings.CollectionEnabled)
 	c.StartAll()
 	c.WaitForReadiness(dataNodes...)

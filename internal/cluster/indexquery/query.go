@@ -5,6 +5,7 @@ import (
 	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/ring"
 )
 
@@ -89,6 +90,8 @@ type QueryResult struct {
 	SealedTagReleaseTimes map[uint8]int64 `cbor:"192,keyasint,omitempty"`
 	// OldestPutAt accompanies GenerationLog. It is CreatedAt of the oldest internal upload, or zero for none.
 	OldestPutAt int64 `cbor:"247,keyasint,omitempty"`
+	// RecoveryReleases accompanies GenerationLog.
+	RecoveryReleases []recoverylog.Release `cbor:"540,keyasint,omitempty"`
 	// GenerationLog has the most recent generations that are over, oldest first.
 	GenerationLog []GenerationEnd `cbor:"57,keyasint,omitempty"`
 }

@@ -34,12 +34,13 @@ func getTestTime(milliseconds int) time.Time {
 // fixture applies a log to an index and archives it. Each second has one frame of two entries: a new
 // bucket at 500 ms, and the leader's clock at 900 ms. A segment spans three seconds.
 type fixture struct {
-	t         *testing.T
-	directory string
-	index     *index.Index
-	writer    *logWriter
-	end       model.Witness
-	second    int
+	mayEndEarly bool
+	t           *testing.T
+	directory   string
+	index       *index.Index
+	writer      *logWriter
+	end         model.Witness
+	second      int
 	// clientClockError is added to the time of the next buckets.
 	clientClockError int
 	// leaderClockError is added to the next readings of the leader's clock, and followerClockError to the frames.
@@ -141,7 +142,8 @@ func readFile(t *testing.T, path string) []byte {
 // restoreIndex returns the restored log index, and requires the rows that the original had there.
 func (f *fixture) restoreIndex(directory string, until time.Time) (restored model.LogIndex, err error) {
 	source := Source{
-		Directory: directory, Until: until, OnProgress: func(_, _ uint64) {}, OnEarlyEnd: func(time.Time) {},
+		MayEndEarly: f.mayEndEarly,
+		Directory:   directory, Until: until, OnProgress: func(_, _ uint64) {}, OnEarlyEnd: func(time.Time) {},
 	}
 	config := index.Config{Directory: f.t.TempDir(), CacheBytes: testCacheBytes}
 	err = source.UseIndex(f.t.Context(), config, func(rebuilt *index.Index) error {

@@ -220,7 +220,13 @@ func (f *follower) copyLog(ctx context.Context, writer *logWriter) error {
 		requestedAt := time.Now()
 		page, err := reader.ReadAfter(ctx, writer.getEnd())
 		if errors.Is(err, changelog.ErrTruncated) {
-			truncatedCount++
+			fillErr := f.fillGap(ctx, writer)
+			if fillErr == nil {
+				f.Logger.Info("filled a gap from the recovery log", "until_index", writer.EndIndex)
+				truncatedCount = 0
+				continue
+			}
+			truncatedCount, err = truncatedCount+1, errors.Join(err, fillErr)
 		}
 		if errors.Is(err, changelog.ErrOtherHistory) || truncatedCount == maxTruncatedReads {
 			return err

@@ -28,6 +28,9 @@ func planReplay(source Source) (replayPlan, error) {
 	if err != nil {
 		return replayPlan{}, err
 	}
+	for source.MayEndEarly && len(chains) > 1 && len(chains[len(chains)-1].checkpoints) == 0 {
+		chains = chains[:len(chains)-1]
+	}
 	selected, endDamage := selectChain(chains, source.Until)
 	if selected == nil {
 		return replayPlan{}, errors.Join(endDamage, newUncoveredTimeError(chains, source.Until))

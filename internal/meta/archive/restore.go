@@ -23,6 +23,8 @@ type Source struct {
 	ClockResetIndex model.LogIndex
 	// NeedsWholeLog refuses a log that has no entry after Until, in place of OnEarlyEnd.
 	NeedsWholeLog bool
+	// MayEndEarly ignores the newest chains if they have no checkpoint yet, for a caller that has the later log.
+	MayEndEarly bool
 	// RecoveryKey may be nil if nothing is encrypted.
 	RecoveryKey *RecoveryKey
 	// OnProgress receives the counts of the replayed and of all log entries.

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"photostore/test/knownbug"
 )
 
 func TestVerifierFindsDamageToEachFileThatARestoreNeeds(t *testing.T) {
@@ -70,15 +68,16 @@ func TestVerifierFindsDamageToEachFileThatARestoreNeeds(t *testing.T) {
 	}
 }
 
-func TestKnownBugArchiveCannotRestoreToItsEndBeforeTheCheckpointAfterAGap(t *testing.T) {
+func TestArchiveWithAGapProvidesItsFormerChainToAnExactRestore(t *testing.T) {
 	f := newFixture(t, 7)
 	f.runSeconds(2)
 	f.writer = nil
 	f.runSeconds(2)
 	f.startChain(2)
 	f.runSeconds(1)
-	_, err := f.restoreIndex(f.directory, time.Time{})
-	knownbug.ExpectFailure(t, err)
+	f.requireRefusal("has no checkpoint", time.Time{})
+	f.mayEndEarly = true
+	f.requireRestoredIndex(5, time.Time{})
 }
 
 func TestRetentionKeepsTheCheckpointBeforeADamagedOne(t *testing.T) {

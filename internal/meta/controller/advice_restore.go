@@ -8,8 +8,14 @@ import (
 
 const finishRestoreCommand = "photostore finish-restore"
 
-// adviseOnRestore returns the remaining steps of a restore, in order.
+// adviseOnRestore names a gap in the recovery log, and the remaining steps of a restore that has accepted a loss.
 func adviseOnRestore(status *statusapi.Status) (all []statusapi.Advice) {
+	if status.HasRecoveryGap {
+		all = append(all, statusapi.Advice{
+			Problem: "the recovery log has a gap, so the loss of the metadata disks would lose changes",
+			Remedy:  "make sure that data nodes can store blobs, and wait for the next checkpoint",
+		})
+	}
 	var unsearchedNames []string
 	for _, node := range status.DataNodes {
 		if node.NeedsSalvage && !hasFailed(node) {

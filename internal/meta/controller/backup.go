@@ -28,7 +28,7 @@ func adviseOnBackup(status *statusapi.Status) []statusapi.Advice {
 	}
 	advice := statusapi.Advice{Command: "photostore backup --help"}
 	switch age := time.Duration(status.Backup.AgeSeconds) * time.Second; {
-	case !status.Backup.Exists:
+	case !status.Backup.Exists && !status.IsRecoverable:
 		advice.Problem, advice.Remedy = "no backup of the index exists", "set up backups"
 	case age > maxBackupAge:
 		advice.Problem = fmt.Sprintf("the newest backup of the index is %.0f hours old", age.Hours())

@@ -25,8 +25,6 @@ const (
 	replayFactor   = 2
 	minReplayBytes = 256 << 20
 	maxReplayBytes = 48 << 30
-	// After a checkpoint, the next one waits for pauseFactor times its duration, unless the log has a gap.
-	pauseFactor = 1
 	// erasurePollInterval is how often the member that provides the checkpoints is asked for its passes of erasure.
 	erasurePollInterval = time.Second
 )
@@ -60,11 +58,13 @@ func (c *checkpointer) runStep(ctx context.Context) error {
 		return nil
 	}
 	startedAt := time.Now()
-	if err := c.addCheckpoint(ctx, source); err != nil {
+	err := c.addCheckpoint(ctx, source)
+	// Uploads take at most half of the time, unless the log needs one in order to be recoverable at all.
+	c.pausedUntil = time.Now().Add(erasurePollInterval + time.Since(startedAt))
+	if err != nil {
 		c.failedAddress = source.Address
 		return fmt.Errorf("metadata node %s: %w", source.Name, err)
 	}
-	c.pausedUntil = time.Now().Add(erasurePollInterval + pauseFactor*time.Since(startedAt))
 	wait.Notify(c.segmentWakeups)
 	return nil
 }
@@ -133,11 +133,12 @@ func (c *checkpointer) isOutdated(ctx context.Context, chain *recoverylog.Chain,
 	ctx, cancel := context.WithTimeout(ctx, erasurePollInterval)
 	defer cancel()
 	passes, err := wire.MethodListErasurePasses.Call(ctx, c.Client.GetTransport(), source.Address, &rpc.Empty{})
-	return err == nil && len(*passes) > 0 && (*passes)[len(*passes)-1].ErasedUntil > newest.ErasedUntil
+	return err == nil && len(*passes) > 0 &&
+		min((*passes)[len(*passes)-1].ErasedUntil, c.coveredUntil.Load()) > newest.ErasedUntil
 }
 
 func (c *checkpointer) addCheckpoint(ctx context.Context, source statusapi.MetaNodeStatus) error {
-	id := recoverylog.CheckpointID(model.DrawID())
+	id, coveredUntil := recoverylog.CheckpointID(model.DrawID()), c.coveredUntil.Load()
 	if err := c.commitStep(ctx, indexcmd.RecoveryLogStep{BeginCheckpoint: id}); err != nil {
 		return err
 	}
@@ -154,6 +155,8 @@ func (c *checkpointer) addCheckpoint(ctx context.Context, source statusapi.MetaN
 	if err != nil {
 		return errors.Join(err, context.Cause(uploadCtx))
 	}
+	// The segment that holds the checkpoint's last entry stays, with its earlier entries.
+	uploaded.ErasedUntil = min(uploaded.ErasedUntil, coveredUntil)
 	if err := c.commitStep(ctx, indexcmd.RecoveryLogStep{CompleteCheckpoint: uploaded}); err != nil {
 		return err
 	}

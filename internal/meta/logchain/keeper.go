@@ -49,6 +49,8 @@ type Keeper struct {
 	// restartIndex, unless zero, is that of the entry after which the next segment begins, because the earlier ones
 	// were not stored or are lost.
 	restartIndex atomic.Uint64
+	// coveredUntil is a cluster time, in milliseconds, before which no entry belongs to a future segment, or zero.
+	coveredUntil atomic.Int64
 	// confirmedFrom is the last recoverylog.Chain.RecoverableFrom whose segment a stored frame is known to name.
 	confirmedFrom atomic.Uint64
 	// lacksEntries is set while an entry after the newest segment is known to be in no tail file.

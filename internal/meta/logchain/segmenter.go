@@ -1,6 +1,7 @@
 package logchain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -49,9 +50,12 @@ func (s *segmenter) runStep(ctx context.Context) error {
 	}
 	downNodes := s.listDownLogNodes()
 	if s.isSegmentDue(ctx, downNodes) && s.hasWritablePartition() {
+		_, startedAt := s.Index.GetAppliedTime()
 		if err := s.writeSegments(ctx); err != nil {
 			return err
 		}
+		s.lacksEntries.Store(false)
+		s.coveredUntil.Store(startedAt.UnixMilli())
 		s.cutAt, s.downNodes = time.Now(), downNodes
 	}
 	return s.releaseGarbage(ctx)
@@ -67,10 +71,12 @@ func (s *segmenter) readStoredEnd(ctx context.Context) (model.Witness, error) {
 }
 
 func (s *segmenter) restartLog(ctx context.Context) error {
+	_, startedAt := s.Index.GetAppliedTime()
 	end, err := s.readStoredEnd(ctx)
 	if err == nil {
 		s.restart = end.GetEntryID()
 		s.restartIndex.Store(s.restart.Index)
+		s.coveredUntil.Store(startedAt.UnixMilli())
 	}
 	return err
 }
@@ -145,7 +151,7 @@ func (s *segmenter) writeSegments(ctx context.Context) error {
 }
 
 // readEntries returns some entries after start. The members lack them after a restore, or if no segment could be
-// written for long. It returns none if it has given them up.
+// written for long. After gapTimeout it gives them up.
 func (s *segmenter) readEntries(ctx context.Context, start model.EntryID, end model.Witness) (Run, error) {
 	run, err := s.readFromMembers(ctx, start, end.Group)
 	if errors.Is(err, changelog.ErrTruncated) || errors.Is(err, changelog.ErrOtherHistory) {
@@ -161,7 +167,7 @@ func (s *segmenter) readEntries(ctx context.Context, start model.EntryID, end mo
 	isLost := errors.Is(err, ErrGap) && (time.Since(s.missingSince) > gapTimeout || s.Index.GetRecoveryChain().Linked.ID == 0)
 	if isLost {
 		s.Logger.Warn("the recovery log begins again from a new checkpoint", "cause", err)
-		return Run{}, s.restartLog(ctx)
+		return Run{}, cmp.Or(s.restartLog(ctx), err)
 	}
 	return run, err
 }
@@ -184,7 +190,7 @@ func (s *segmenter) readFromMembers(ctx context.Context, start model.EntryID, gr
 
 func (s *segmenter) writeRun(ctx context.Context, run Run) error {
 	if len(run.Entries) == 0 {
-		return nil
+		return errors.New("the members have returned no log entry")
 	}
 	chain, last := s.Index.GetRecoveryChain(), run.GetLast()
 	header := recoverylog.SegmentHeader{Start: run.Start, Predecessor: chain.Newest, Checkpoint: chain.Complete}
@@ -198,7 +204,6 @@ func (s *segmenter) writeRun(ctx context.Context, run Run) error {
 		PredecessorEnd: chain.Newest.Last.Index, Checkpoint: chain.Complete.ID,
 	}})
 	if err == nil {
-		s.lacksEntries.Store(false)
 		// A segment is added only once the addition of its predecessor is stored.
 		_, err = s.readStoredEnd(ctx)
 	}

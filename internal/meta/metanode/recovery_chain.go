@@ -5,14 +5,33 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"photostore/internal/base/telemetry"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/logchain"
 )
 
 // maxSegmentAge bounds the time for which an entry has only the copies in the tail files, which nothing repairs.
 const maxSegmentAge = 10 * time.Minute
+
+func (n *node) registerRecoveryChain(server *rpc.Server, metrics prometheus.Registerer) {
+	wire.MethodUploadCheckpoint.Handle(server, n.handleUploadCheckpoint)
+	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "photostore_index_recoverable",
+		Help: "1 on the leader if the data nodes can restore the exact index, and otherwise 0.",
+	}, func() float64 {
+		isRecoverable := n.controller.Load() != nil
+		if isRecoverable {
+			isRecoverable, _ = n.keeper.Load().Assess()
+		}
+		return telemetry.EncodeFlag(isRecoverable)
+	})
+}
 
 func (n *leaderTerm) newKeeper() *logchain.Keeper {
 	return logchain.NewKeeper(logchain.KeeperConfig{

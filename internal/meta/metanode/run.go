@@ -25,7 +25,6 @@ import (
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
-	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/commit"
 	"photostore/internal/meta/consensus"
 	"photostore/internal/meta/controller"
@@ -170,7 +169,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	server.ServeRelay(relayClient, memory.getRelayBytes())
 	server.SetReceiveBudget(memory.getArrivalBytes())
 	server.SetSendBudget(memory.getResponseBytes())
-	wire.MethodUploadCheckpoint.Handle(server, n.handleUploadCheckpoint)
+	n.registerRecoveryChain(server, config.Metrics)
 	n.registerIndexHandlers(server)
 	n.registerQuorumReadHandler(server)
 	n.registerControllerHandlers(server)

@@ -115,7 +115,7 @@ func (r *rebuild) findEnd(ctx context.Context) error {
 	if err := r.waitForCluster(ctx); err != nil {
 		return err
 	}
-	if r.formerMap != nil && r.formerFormat < model.Format5 && r.precedesLog(ctx) {
+	if r.precedesLog(ctx) {
 		return errPrecedesLog
 	}
 	finder := logclient.Finder{Transport: r.Transport, Cluster: r.cluster, ListAddresses: func() (addresses []string) {
@@ -135,7 +135,9 @@ func (r *rebuild) findEnd(ctx context.Context) error {
 	}
 	end, err := search(finder.ReadEnd)
 	r.end = end
-	if err != nil && r.AcceptsLoss {
+	if err != nil && r.precedesLog(ctx) {
+		return errPrecedesLog // The data nodes have started meanwhile.
+	} else if err != nil && r.AcceptsLoss {
 		r.reader.Disks = r.listDisks()
 		if newest, _ := r.reader.FindNewestFrame(ctx, r.cluster); newest != nil {
 			end, err = newest, nil
@@ -152,8 +154,12 @@ func (r *rebuild) findEnd(ctx context.Context) error {
 	return err
 }
 
-// precedesLog reports whether every data node that the backup has as up answers, and none that answers has a frame.
+// precedesLog reports whether the backup precedes model.Format5, every data node that it has as up answers, and
+// none that answers has a frame.
 func (r *rebuild) precedesLog(ctx context.Context) bool {
+	if r.formerMap == nil || r.formerFormat >= model.Format5 {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, announcementPeriod)
 	defer cancel()
 	for ctx.Err() == nil {

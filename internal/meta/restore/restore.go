@@ -59,8 +59,11 @@ func (s Source) UseIndex(
 	s.Backup.OnProgress = func(replayedCount, totalCount uint64) {
 		s.OnProgress(fmt.Sprintf("replayed %d of the archive's %d log entries", replayedCount, totalCount))
 	}
+	s.Backup.MayEndEarly = !s.AcceptsLoss
 	var backupGap error
+	isBackupRead := false
 	err := s.Backup.UseIndex(ctx, config, func(rebuilt *index.Index) error {
+		isBackupRead = true
 		if err := s.CheckCluster(rebuilt.GetState().Cluster); err != nil {
 			return err
 		} else if s.AcceptsLoss {
@@ -77,7 +80,9 @@ func (s Source) UseIndex(
 		}
 		return use(rebuilt, true)
 	})
-	if err != nil || !errors.Is(backupGap, logchain.ErrGap) {
+	if err != nil && !isBackupRead && !s.AcceptsLoss {
+		return fmt.Errorf("%w; without a directory, `photostore restore` needs only the data nodes", err)
+	} else if err != nil || !errors.Is(backupGap, logchain.ErrGap) {
 		return errors.Join(err, backupGap)
 	}
 	config.Logger.Info("the recovery log does not continue the backup; using the checkpoint on the data nodes",

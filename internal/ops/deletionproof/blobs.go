@@ -22,14 +22,27 @@ const collectionGenerations = 3
 const maxClockLead = time.Second
 
 func (c *checker) checkBlobs(ctx context.Context) ([]Holder, error) {
-	log, _, err := c.index.Query(ctx, indexquery.Query{GenerationLog: true})
+	log, state, err := c.index.Query(ctx, indexquery.Query{GenerationLog: true})
 	if err != nil {
 		return nil, err
 	}
 	if err := checkGenerationTimes(log.GenerationLog, time.Now()); err != nil {
 		return nil, err
 	}
-	generation, isPurged := findPurgedGeneration(log.GenerationLog, c.removedBefore.UnixMilli())
+	var logGeneration model.Generation
+	var logHolders []Holder
+	if state.Format >= model.Format5 {
+		logGeneration, logHolders = checkRecoveryLog(log, c.removedBefore)
+	}
+	holders, err := c.checkDisks(ctx, log.GenerationLog, logGeneration)
+	return append(holders, logHolders...), err
+}
+
+// checkDisks covers the blobs of the deleted objects, and all others that were deleted up to minGeneration.
+func (c *checker) checkDisks(
+	ctx context.Context, log []indexquery.GenerationEnd, minGeneration model.Generation,
+) ([]Holder, error) {
+	generation, isPurged := findPurgedGeneration(log, c.removedBefore.UnixMilli())
 	if !isPurged {
 		result, _, err := c.index.Query(ctx, indexquery.Query{Settings: true})
 		if err != nil {
@@ -52,7 +65,7 @@ func (c *checker) checkBlobs(ctx context.Context) ([]Holder, error) {
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
-			if err := c.checkDataNode(ctx, node, generation); err != nil {
+			if err := c.checkDataNode(ctx, node, max(generation, minGeneration)); err != nil {
 				holders[index] = Holder{KindDataNode, node.Name, err.Error()}
 			}
 			c.OnProgress("waiting for the data nodes to compare their disks with the index")

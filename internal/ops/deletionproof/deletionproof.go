@@ -5,7 +5,7 @@
 //  2. Its blobs stay in the index for the grace period, and then on the data nodes until those have
 //     overwritten them (blobs.go).
 //  3. Its key and attributes stay in the metadata nodes' files until their next passes, and in every
-//     backup that was taken before those passes (metadata.go).
+//     backup that was taken before those passes (metadata.go). The same holds for the recovery log (recovery_log.go).
 //  4. A mirror has its key until it has sent the delete, and the destination may keep it longer (mirrors.go).
 //
 // Only evidence counts: a node that does not answer is a holder.
@@ -58,6 +58,7 @@ const (
 	KindGracePeriod  HolderKind = "grace_period"
 	KindDataNode     HolderKind = "data_node"
 	KindMetadataNode HolderKind = "metadata_node"
+	KindRecoveryLog  HolderKind = "recovery_log"
 	KindBackup       HolderKind = "backup"
 	KindMirror       HolderKind = "mirror"
 	KindDestination  HolderKind = "destination"

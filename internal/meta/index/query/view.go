@@ -73,7 +73,7 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 	case query.RestoredChange != nil:
 		result.HasRestoredChange = v.HasRestoredChange(&v.Reader, query.RestoredChange)
 	case query.GenerationLog:
-		result.OldestPutAt = v.findOldestPut()
+		result.OldestPutAt, result.RecoveryReleases = v.findOldestPut(), v.RecoveryChain.Releases
 		for _, end := range rows.LoadRecords[indexquery.GenerationEnd](&v.Reader, rows.TableGenerationLog) {
 			result.GenerationLog = append(result.GenerationLog, *end)
 		}
