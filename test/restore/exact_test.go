@@ -271,7 +271,8 @@ func TestRestoreOfABackupHasTheLaterChangesToo(t *testing.T) {
 	c.restoreAndCompare(expected, backup)
 	require.NotContains(t, c.ReadLog("meta-1"), "does not continue the backup")
 
-	// The segments that follow the backup are collected after the next checkpoint.
+	// A checkpoint keeps the segment of its last entry, so the second one releases the entries after the backup.
+	c.replaceCheckpoint()
 	c.replaceCheckpoint()
 	c.WaitForGracePeriods(1)
 	c.WaitForCollection(c.ListNames(harness.RoleData)...)
