@@ -7,9 +7,7 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
-	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/statusapi"
 )
 
 type openCommand struct {
@@ -44,19 +42,4 @@ func (c *openCommand) Run(ctx context.Context) error {
 	}
 	fmt.Println(message)
 	return nil
-}
-
-// waitForFormat waits until the leader has upgraded an index that comes from an older backup to minFormat.
-func waitForFormat(ctx context.Context, client *metaclient.Client, minFormat model.Format) error {
-	return waitWithProgress(ctx, func() (*statusapi.Status, error) { return requestStatus(ctx, client) },
-		func(status *statusapi.Status) (string, bool, error) {
-			if status.Upgrade == nil {
-				return "", false, errOutdatedLeader
-			}
-			progress := "waiting for the format: " + formatReleases(status)
-			for _, blocker := range status.Upgrade.Blockers {
-				progress += fmt.Sprintf("; %s: %s", blocker.Name, blocker.Cause)
-			}
-			return progress, status.Upgrade.Format >= minFormat, nil
-		})
 }

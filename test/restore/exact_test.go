@@ -193,6 +193,16 @@ func TestRestoreWorksAfterAPowerLossWithTwoDeadDataNodes(t *testing.T) {
 	c.restoreAndCompare(expected)
 }
 
+func TestRestoreWorksWithADeadRack(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 9, RackCount: 3})
+	c.WaitUntilSettled()
+	c.makeChanges("photo")
+	expected := c.describeState()
+	c.Kill("data-1", "data-4", "data-7")
+	c.WipeMetadata()
+	c.restoreAndCompare(expected)
+}
+
 func TestRestoreReplacesMembersOnOldDisks(t *testing.T) {
 	c := startRecoverableCluster(t, harness.Options{DataNodeCount: 3})
 	members, oldDisks := c.ListNames(harness.RoleMeta), map[string]string{}

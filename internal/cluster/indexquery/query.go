@@ -32,8 +32,7 @@ type Query struct {
 	// LastID asks for the last ID that was assigned. Every later version has a higher one.
 	LastID bool `cbor:"58,keyasint,omitempty"`
 	// OldestCompletion asks when the oldest multipart upload that still has a record was completed.
-	OldestCompletion bool                 `cbor:"59,keyasint,omitempty"`
-	RestoredChange   *RestoredChangeQuery `cbor:"70,keyasint,omitempty"`
+	OldestCompletion bool `cbor:"59,keyasint,omitempty"`
 	// RemovedDeletes asks for the last time at which each key may have been deleted without a remaining delete
 	// marker. It needs model.Format4.
 	RemovedDeletes []indexcmd.ObjectKey `cbor:"140,keyasint,omitempty"`
@@ -72,11 +71,10 @@ type QueryResult struct {
 	// OvertakenUploads accompanies BucketUsage. See ObjectPage.OvertakenUploads.
 	OvertakenUploads []indexcmd.UploadRef `cbor:"110,keyasint,omitempty"`
 	// DataKeys are in the order of model.CompareDataKeys, and have their secrets.
-	DataKeys          []model.DataKey   `cbor:"20,keyasint,omitempty"`
-	UnlinkedBlobs     *UnlinkedBlobPage `cbor:"21,keyasint,omitempty"`
-	Restores          *RestoreHistory   `cbor:"55,keyasint,omitempty"`
-	LastID            uint64            `cbor:"58,keyasint,omitempty"`
-	HasRestoredChange bool              `cbor:"70,keyasint,omitempty"`
+	DataKeys      []model.DataKey   `cbor:"20,keyasint,omitempty"`
+	UnlinkedBlobs *UnlinkedBlobPage `cbor:"21,keyasint,omitempty"`
+	Restores      *RestoreHistory   `cbor:"55,keyasint,omitempty"`
+	LastID        uint64            `cbor:"58,keyasint,omitempty"`
 	// OldestCompletion is in milliseconds since the Unix epoch, or zero for none.
 	OldestCompletion int64 `cbor:"59,keyasint,omitempty"`
 	// OldestChange accompanies OldestCompletion. No recorded change precedes it, and it is zero if there is none.

@@ -26,20 +26,10 @@ type RestorePoint struct {
 	MaxNodeID          model.NodeID `cbor:"272,keyasint,omitempty"`
 }
 
-// RestoredChangeQuery asks whether a key was deleted or updated in place in the last one to two grace periods
-// before the last restore point. It is valid until that restore is finished.
-type RestoredChangeQuery struct {
-	// Bucket is zero if Name is that of a bucket.
-	Bucket model.BucketID `cbor:"1,keyasint,omitempty"`
-	Name   string         `cbor:"2,keyasint"`
-}
-
-// RestoreHistory tells salvage which of the blobs that the index lacks it has deleted on purpose.
+// RestoreHistory lists the restores that have lost changes. An exact restore leaves no record.
 type RestoreHistory struct {
 	// Points are the most recent restores, oldest first.
 	Points []RestorePoint `cbor:"1,keyasint,omitempty"`
-	// DeletionFloor is the oldest generation that the deletion log covers.
-	DeletionFloor model.Generation `cbor:"2,keyasint,omitempty"`
 }
 
 // GetLastPoint returns the zero value if the index has no record of a restore.

@@ -2,7 +2,6 @@ package indexquery
 
 import (
 	"slices"
-	"time"
 
 	"photostore/internal/cluster/model"
 )
@@ -17,15 +16,6 @@ func (h *RestoreHistory) GetChain(interruptedCount int) RestoreChain {
 		return h.Points[first:]
 	}
 	return slices.Concat([]RestorePoint{{}}, h.Points)
-}
-
-// FindPoint returns the point of the lineage in which an upload was written. A lineage is the time of its start.
-func (c RestoreChain) FindPoint(writtenAt time.Time) RestorePoint {
-	index := len(c) - 1
-	for index > 0 && writtenAt.UnixMilli() < int64(c[index].Lineage) {
-		index--
-	}
-	return c[index]
 }
 
 // HasKind reports whether any restore of the chain has kind.

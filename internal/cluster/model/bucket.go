@@ -85,7 +85,7 @@ const InternalBucketPrefix = "."
 // IsInternalBucket reports whether name begins with InternalBucketPrefix.
 func IsInternalBucket(name string) bool { return strings.HasPrefix(name, InternalBucketPrefix) }
 
-// RecoveryCreatorPrefix begins Bucket.Creator if salvage or the copy back has created the bucket. No access key ID
+// RecoveryCreatorPrefix begins Bucket.Creator if a recovery command has created the bucket. No access key ID
 // contains a space.
 const RecoveryCreatorPrefix = "photostore "
 
@@ -94,11 +94,11 @@ func (b *Bucket) IsCreatedByRecovery() bool {
 	return strings.HasPrefix(b.Creator, RecoveryCreatorPrefix)
 }
 
-// SalvageCreator is Bucket.Creator of the buckets that hold the copies and receipts of salvage.
+// SalvageCreator is Bucket.Creator of the buckets that hold the exports of salvage.
 const SalvageCreator = RecoveryCreatorPrefix + "salvage"
 
 const (
-	// RecreatedBucketCreator is Bucket.Creator of an original bucket that the copy back has created.
+	// RecreatedBucketCreator is Bucket.Creator of a bucket that the copy-back of release 0.3.0 or 0.4.0 has created.
 	RecreatedBucketCreator = RecoveryCreatorPrefix + "copy-back"
 	// ConfirmedBucketCreator replaces it if a client may have deleted a key without leaving a delete marker:
 	// together with an earlier bucket of that name, or from Format4 on by version ID.

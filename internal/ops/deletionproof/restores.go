@@ -11,7 +11,7 @@ import (
 )
 
 // applyRestores precedes the stages. A restore takes back the changes after its backup, and they take effect again
-// only when they are copied back or repeated. A time that follows the backup therefore counts as the restore's end.
+// only when the operator repeats them. A time that follows the backup therefore counts as the restore's end.
 func (c *checker) applyRestores(ctx context.Context) ([]Holder, error) {
 	history, _, err := c.index.Query(ctx, indexquery.Query{Restores: true})
 	if err != nil {

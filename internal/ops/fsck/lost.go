@@ -9,21 +9,11 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
-	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 )
 
-// FindLostBlobs returns the blobs of which none of nodes has a valid copy. It also returns the error of
-// each node that did not answer and may still have one, by name. It needs no running index.
-//
-// Every node reads and verifies the copies that it has, so pass only blobs that their holders lack.
-func FindLostBlobs(
-	ctx context.Context, transport *rpc.Client, nodes []*ring.Node, refs []model.BlobRef,
-) (lost map[model.BlobID]struct{}, unreachableNodes map[string]string) {
-	client := newNodeClient(transport)
-	return client.findLostBlobs(ctx, nodes, refs), client.describeFailures()
-}
-
+// findLostBlobs returns the blobs of which none of nodes has a valid copy. Every node reads and verifies the copies
+// that it has, so pass only blobs that their holders lack.
 func (c *nodeClient) findLostBlobs(
 	ctx context.Context, nodes []*ring.Node, refs []model.BlobRef,
 ) map[model.BlobID]struct{} {

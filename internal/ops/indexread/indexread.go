@@ -86,19 +86,10 @@ func ResolveVersions(ctx context.Context, index Index, lookups []indexquery.Reso
 
 // ReadKey returns the versions and delete markers of a key, newest first. bucket may be nil.
 func ReadKey(ctx context.Context, index Index, bucket *model.Bucket, key string) ([]*model.Object, error) {
-	return RefreshKey(ctx, index, bucket, key, nil)
-}
-
-// RefreshKey is ReadKey, except that it reads only the versions that are newer than known, an earlier result.
-// It notices the removal of a version only if that is known[0].
-func RefreshKey(
-	ctx context.Context, index Index, bucket *model.Bucket, key string, known []*model.Object,
-) ([]*model.Object, error) {
 	if bucket == nil {
 		return nil, nil
 	}
 	var lookups []indexquery.ResolveQuery
-	var olderVersions []*model.Object
 	query := indexquery.ListObjectsQuery{
 		Range: indexquery.ListRange{Bucket: bucket.ID, Prefix: key, Limit: 2}, AllVersions: true,
 	}
@@ -109,22 +100,17 @@ func RefreshKey(
 		}
 		page := result.Objects
 		for _, listed := range page.Objects {
-			if listed.Key == key && len(known) > 0 && listed.Version == known[0].Version {
-				olderVersions = known
-				break
-			}
 			if listed.Key == key {
 				lookup := indexquery.ResolveQuery{Bucket: bucket.Name, Key: key, Version: listed.Version}
 				lookups = append(lookups, lookup)
 			}
 		}
-		hasMore = olderVersions == nil && page.IsTruncated && page.NextKey == key
+		hasMore = page.IsTruncated && page.NextKey == key
 		query.Range.After, query.AfterVersion = key, page.NextVersion
 		query.Range.Limit = min(4*query.Range.Limit, model.MaxListCount)
 	}
 	versions, err := ResolveVersions(ctx, index, lookups)
-	versions = slices.DeleteFunc(versions, func(version *model.Object) bool { return version == nil })
-	return append(versions, olderVersions...), err
+	return slices.DeleteFunc(versions, func(version *model.Object) bool { return version == nil }), err
 }
 
 // KeyHistory has the versions and delete markers of one key, newest first. It is not empty.

@@ -131,7 +131,7 @@ func (t *Transaction) recordGenerationEnd() {
 }
 
 // trimDeletionLog drops a grace period's generations at a time, to keep range deletions few.
-// After a restore, salvage needs the whole log to tell a deleted blob from one that the index has lost.
+// It keeps the whole log while a restore is unfinished, because no data node deletes meanwhile.
 func (t *Transaction) trimDeletionLog() {
 	if t.Generation-t.DeletionFloor < DeletionLogGenerations+model.GenerationsPerGrace || t.IsRestoreUnfinished() {
 		return

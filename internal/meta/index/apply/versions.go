@@ -111,7 +111,7 @@ func (t *Transaction) recordRemovedDelete(key keyState, removed *rows.Version) {
 	}
 }
 
-// recordDeleteWithoutMarker tells the copy back that a key which a recreated bucket lacks may have been deleted.
+// recordDeleteWithoutMarker remains so that the log of release 0.4.0 replays to the same checksum.
 // It records no change of the bucket, because no client can observe one (invariant I6).
 func (t *Transaction) recordDeleteWithoutMarker(bucket *model.Bucket) {
 	if t.Format < model.Format4 || bucket.Creator != model.RecreatedBucketCreator {

@@ -55,7 +55,7 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 	case query.UnlinkedBlobs != nil:
 		result.UnlinkedBlobs, err = v.readUnlinkedBlobs(query.UnlinkedBlobs)
 	case query.Restores:
-		result.Restores = &indexquery.RestoreHistory{Points: v.RestorePoints, DeletionFloor: v.DeletionFloor}
+		result.Restores = &indexquery.RestoreHistory{Points: v.RestorePoints}
 	case query.OldestCompletion:
 		result.OldestCompletion, result.OldestChange = v.findOldestCompletion(), v.findOldestChange()
 	case query.Changes != nil:
@@ -70,8 +70,6 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 		for _, target := range query.RemovedDeletes {
 			result.RemovedDeleteTimes = append(result.RemovedDeleteTimes, v.ReadRemovedDeleteTime(target))
 		}
-	case query.RestoredChange != nil:
-		result.HasRestoredChange = v.HasRestoredChange(&v.Reader, query.RestoredChange)
 	case query.GenerationLog:
 		result.OldestPutAt, result.RecoveryReleases = v.findOldestPut(), v.RecoveryChain.Releases
 		for _, end := range rows.LoadRecords[indexquery.GenerationEnd](&v.Reader, rows.TableGenerationLog) {
