@@ -65,7 +65,8 @@ type devUpCommand struct {
 	DataNodes     int      `group:"New cluster" default:"6" help:"Number of data nodes."`
 	Gateways      int      `group:"New cluster" default:"2" help:"Number of gateways."`
 	Partitions    int      `group:"New cluster" placeholder:"N" help:"Partitions of the ring, a power of two. The default suits --data-nodes."`
-	Racks         int      `group:"New cluster" placeholder:"N" help:"Spread the data nodes over N racks."`
+	Racks         int      `group:"New cluster" placeholder:"N" help:"Spread the data and metadata nodes of each zone over N racks."`
+	Zones         int      `group:"New cluster" placeholder:"N" help:"Spread the nodes of each role over N zones."`
 	BasePort      int      `group:"New cluster" default:"9000" help:"Port of the first gateway. Each node takes two of the next free ports."`
 	HTTPS         bool     `group:"New cluster" name:"https" help:"Also serve HTTPS, with a self-signed certificate."`
 	FlashSize     byteSize `group:"New cluster" placeholder:"SIZE" help:"Give each data node a flash cache of this size, in flash/NAME under --dir."`
@@ -79,7 +80,7 @@ func (c *devUpCommand) Run(
 ) error {
 	options := devcluster.Options{
 		MetaNodeCount: c.MetaNodes, DataNodeCount: c.DataNodes, GatewayCount: c.Gateways, ReplicaCount: c.Replicas,
-		PartitionCount: c.Partitions, RackCount: c.Racks, BasePort: c.BasePort,
+		PartitionCount: c.Partitions, RackCount: c.Racks, ZoneCount: c.Zones, BasePort: c.BasePort,
 		RepairDelay: c.RepairDelay, GCGrace: c.GCGrace, HTTPS: c.HTTPS, Arguments: map[string][]string{},
 		FlashBytes: int64(c.FlashSize), LogBytes: int64(c.LogSize),
 	}

@@ -20,6 +20,7 @@ type nodeCommand struct {
 	List             nodeListCommand             `cmd:"" help:"List the data nodes."`
 	Retire           nodeRetireCommand           `cmd:"" help:"Move all data off data nodes, so that they can be switched off. Nodes that retire together move the least data."`
 	CheckStop        nodeCheckStopCommand        `cmd:"" help:"Check that data nodes may be stopped together, as for a restart."`
+	Maintenance      nodeMaintenanceCommand      `cmd:"" help:"Delay the repair of data nodes that will be down for a planned time."`
 	CancelRetirement nodeCancelRetirementCommand `cmd:"" aliases:"keep" help:"Cancel the retirement of data nodes."`
 	Weight           nodeWeightCommand           `cmd:"" help:"Change a data node's share of the data."`
 	Forget           nodeForgetCommand           `cmd:"" help:"Remove stopped data nodes that are retired, or dead and repaired."`

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -47,11 +46,11 @@ func (c *objectLocateCommand) Run(ctx context.Context) error {
 	fmt.Printf("%d of %d copies are intact; %s\n\n", location.IntactCopyCount, location.ReplicaCount,
 		selectText(location.IsVerified, "every byte was verified", "give --deep to verify every byte"))
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "BLOB\tPARTITION\tNODE\tRACK\tHOST\tCOPY")
+	fmt.Fprintln(table, "BLOB\tPARTITION\tNODE\tZONE\tRACK\tHOST\tCOPY")
 	for _, blob := range location.Blobs {
 		for _, stored := range blob.Copies {
-			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", blob.ID, blob.Partition, stored.Node,
-				cmp.Or(stored.Rack, "-"), cmp.Or(stored.Host, "-"), stored.State)
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", blob.ID, blob.Partition, stored.Node,
+				formatLabel(stored.Zone), formatLabel(stored.Rack), formatLabel(stored.Host), stored.State)
 		}
 	}
 	return table.Flush()

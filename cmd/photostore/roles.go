@@ -86,6 +86,7 @@ type metaCommand struct {
 
 	ErasureInterval time.Duration `default:"24h" help:"Time between the passes that remove deleted keys and metadata from the files."`
 	HoldFormat      model.Format  `env:"PHOTOSTORE_HOLD_FORMAT" placeholder:"N" help:"Keep the cluster in format N, so that the previous release can return, until photostore upgrade finalize."`
+	domainFlags
 	secretFlags
 	nodeFlags
 }
@@ -113,7 +114,7 @@ func (c *metaCommand) Run(ctx context.Context) error {
 			Credentials: node.credentials, CacheBytes: int64(c.CacheSize), ReserveBytes: uint64(c.Reserve),
 			MemoryBytes: int64(c.Memory), SetHeapLimit: debug.SetMemoryLimit, ErasureInterval: c.ErasureInterval,
 			NewBlobStore: func(client *metaclient.Client) logchain.BlobStore { return newObjectStore(client).writers },
-			HeldFormat:   c.HoldFormat, Logger: node.logger,
+			HeldFormat:   c.HoldFormat, Labels: c.getLabels(node.hostName), Logger: node.logger,
 			Metrics: node.telemetry.Registry, SetReadinessCheck: node.telemetry.SetReadinessCheck,
 		})
 	})
@@ -123,8 +124,6 @@ type dataCommand struct {
 	Dir             string        `required:"" type:"path" help:"Directory of the blobs. Run one node for each disk."`
 	Listen          string        `env:"PHOTOSTORE_LISTEN" placeholder:"HOST:PORT" help:"Address for calls from other nodes. The default is a free port on the interface that reaches --meta."`
 	Advertise       string        `env:"PHOTOSTORE_ADVERTISE" placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. The default is the listen address, or for a wildcard address the interface that reaches --meta."`
-	Host            string        `env:"PHOTOSTORE_HOST" help:"Name of the machine, unique across racks. The default is the host name."`
-	Rack            string        `env:"PHOTOSTORE_RACK" help:"Failure domain: the copies of an object go to different racks."`
 	Weight          uint32        `placeholder:"N" help:"Share of the data when the node first joins. The default is its capacity in GiB."`
 	Capacity        byteSize      `placeholder:"SIZE" help:"Most bytes to store. The default is the size of the file system."`
 	Memory          byteSize      `default:"${default_data_memory}" help:"Most memory of the process, apart from 33 bytes for each stored blob."`
@@ -134,6 +133,7 @@ type dataCommand struct {
 	LogDir          string        `type:"path" env:"PHOTOSTORE_LOG_DIR" placeholder:"DIR" help:"Durable directory on an SSD for the recovery log, which shortens every write. Each node needs its own."`
 	LogSize         byteSize      `env:"PHOTOSTORE_LOG_SIZE" placeholder:"SIZE" help:"Most bytes to store in --log-dir. The default is 1GiB."`
 	ScrubInterval   time.Duration `default:"${default_scrub_interval}" help:"Time in which every stored byte is verified once."`
+	domainFlags
 	clusterFlags
 	nodeFlags
 }
@@ -147,7 +147,7 @@ func (c *dataCommand) Run(ctx context.Context) error {
 		return datanode.Run(ctx, datanode.Config{
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: c.Advertise,
 			MetaAddresses: c.Meta, Credentials: node.credentials,
-			Host: cmp.Or(c.Host, node.hostName), Rack: c.Rack, Weight: c.Weight,
+			Labels: c.getLabels(node.hostName), Weight: c.Weight,
 			Flash: datanode.FlashConfig{
 				Directory: c.FlashDir, SizeBytes: int64(c.FlashSize), WriteLimit: int64(c.FlashWriteLimit),
 			},
@@ -175,6 +175,7 @@ type gatewayCommand struct {
 	RequestLog     string        `type:"path" env:"PHOTOSTORE_REQUEST_LOG" placeholder:"FILE" help:"File for the JSON log of every mutation and its access key. The default is standard output."`
 	LogReads       bool          `help:"Also write reads to the request log. That costs about 250 bytes for each. Use it to know what a key has downloaded."`
 	DrainDelay     time.Duration `default:"5s" help:"How long /readyz fails before the listeners close, so that a load balancer notices first."`
+	zoneFlags
 	clusterFlags
 	nodeFlags
 }
@@ -207,7 +208,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		}
 		return gateway.Run(ctx, gateway.Config{
 			RequestLog: requestLog, LogsReads: c.LogReads,
-			Name: node.name, ListenAddress: c.Listen, Domain: c.Domain,
+			Name: node.name, Zone: string(c.Zone), ListenAddress: c.Listen, Domain: c.Domain,
 			TLSListenAddress: c.TLSListen, TLSCertificateFile: c.TLSCertificate, TLSKeyFile: c.TLSKey,
 			MetaAddresses: c.Meta, Credentials: node.credentials,
 			Memory: budget, SpoolDirectory: c.SpoolDir, SpoolBytes: int64(c.SpoolSize),

@@ -70,6 +70,9 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 	fmt.Fprintf(table, "Tolerates\t%s, %s\n",
 		english.Plural(status.FailuresTolerated.DataNodes, "more data node failure", ""),
 		english.Plural(status.FailuresTolerated.MetaNodes, "more metadata node failure", ""))
+	if len(status.DomainLosses) > 0 {
+		fmt.Fprintf(table, "Can lose\t%s\n", formatDomainLosses(status.DomainLosses))
+	}
 	fmt.Fprintf(table, "Spread\t%s\n", formatSpread(status))
 	if status.Spread.FullestNode != "" {
 		fmt.Fprintf(table, "Balance\t%s\n", formatBalance(status.Spread))
@@ -168,7 +171,7 @@ func formatSafety(status *statusapi.Status) string {
 		details = append(details, fmt.Sprintf("every object has %d live copies", status.ReplicaCount))
 	}
 	if partitions.UnderSpread > 0 {
-		details = append(details, fmt.Sprintf("%d partitions are in too few racks or hosts", partitions.UnderSpread))
+		details = append(details, fmt.Sprintf("%d partitions are in too few failure domains", partitions.UnderSpread))
 	}
 	isFaulty := func(node statusapi.MetaNodeStatus) bool { return !node.IsUp || node.Problem != "" }
 	if slices.ContainsFunc(status.MetaNodes, isFaulty) {
@@ -222,7 +225,7 @@ func formatSpace(space statusapi.Space) string {
 	text := fmt.Sprintf("%.0f%% full; %s free of %s usable for replicas",
 		space.GetUsedPercent(), formatBytes(space.FreeBytes), formatBytes(space.UsableBytes))
 	if space.UnusableBytes > space.UsableBytes/100 {
-		text += fmt.Sprintf("; unequal racks or hosts leave another %s unusable", formatBytes(space.UnusableBytes))
+		text += fmt.Sprintf("; unequal failure domains leave another %s unusable", formatBytes(space.UnusableBytes))
 	}
 	return text
 }
@@ -295,8 +298,8 @@ func formatStateCounts(states []string) string {
 }
 
 func writeNodeRows(table io.Writer, nodes []statusapi.DataNodeStatus) {
-	fmt.Fprintln(table, "NAME\tSTATE\tRACK\tHOST\tWEIGHT\tVNODES\tTARGET\tUNCONFIRMED\tBLOBS\tSTORED\tFREE\tOF SHARE"+
-		"\tDISK BUSY\tFLASH")
+	fmt.Fprintln(table, "NAME\tSTATE\tZONE\tRACK\tHOST\tWEIGHT\tVNODES\tTARGET\tUNCONFIRMED\tBLOBS\tSTORED\tFREE"+
+		"\tOF SHARE\tDISK BUSY\tFLASH")
 	for _, node := range nodes {
 		vnodes := fmt.Sprint(node.VnodeCount)
 		if node.RetainedVnodes > 0 {
@@ -310,8 +313,9 @@ func writeNodeRows(table io.Writer, nodes []statusapi.DataNodeStatus) {
 		if node.IsUsageKnown {
 			usage = fmt.Sprintf("%d\t%s\t%s", node.BlobCount, formatBytes(node.BlobBytes), formatBytes(node.FreeBytes))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%.0f\t%d\t%s\t%s\t", node.Name, node.State, cmp.Or(node.Rack, "-"),
-			cmp.Or(node.Host, "-"), node.Weight, vnodes, node.TargetVnodes, node.UnconfirmedVnodes, usage, share)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%.0f\t%d\t%s\t%s\t", node.Name, node.State,
+			formatLabel(node.Zone), formatLabel(node.Rack), formatLabel(node.Host),
+			node.Weight, vnodes, node.TargetVnodes, node.UnconfirmedVnodes, usage, share)
 		fmt.Fprintf(table, "%.0f%%\t%s\n", 100*node.DiskUtilization, formatFlash(node.Flash))
 	}
 }

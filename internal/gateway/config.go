@@ -49,6 +49,8 @@ type Config struct {
 	// TLSCertificateFile and TLSKeyFile are in PEM format. They are reloaded when they change.
 	TLSCertificateFile string
 	TLSKeyFile         string
+	// Zone, unless empty, is the zone whose replicas reads prefer.
+	Zone string
 	// Domain, unless empty, enables virtual-host URLs of the form BUCKET.Domain.
 	Domain string
 

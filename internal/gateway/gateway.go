@@ -55,7 +55,7 @@ func Run(ctx context.Context, config Config) error {
 	s3Server := newServer(config, spoolFile)
 	blobs := dataclient.New(dataclient.Config{
 		Maps: metadata, Transport: metadata.GetTransport(), Keys: keys, Link: s3Server.link,
-		CacheBytes: config.Memory.CacheBytes, Metrics: config.Metrics,
+		CacheBytes: config.Memory.CacheBytes, Zone: config.Zone, Metrics: config.Metrics,
 	})
 	store := objects.NewStore(metadata, blobs, keys, s3Server.memory)
 	defer store.Close()
@@ -84,6 +84,7 @@ func Run(ctx context.Context, config Config) error {
 	defer stopHeartbeats()
 	status := statusapi.GatewayStatus{
 		Name: config.Name, Address: cmp.Or(config.ListenAddress, config.TLSListenAddress), Release: model.Release,
+		Zone: config.Zone,
 	}
 	heartbeats.Go(func() { blobs.KeepConnections(heartbeatCtx) })
 	heartbeats.Go(func() {

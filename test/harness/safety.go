@@ -171,8 +171,10 @@ func (i *Inspector) WaitUntilSafe() {
 // getFailureDomain returns the name of the node's failure domain of the kind that a status states.
 func getFailureDomain(node *ring.Node, kind string) string {
 	switch {
+	case kind == "zone":
+		return "zone " + node.Zone
 	case kind == "rack" && node.Rack != "":
-		return "rack " + node.Rack
+		return "rack " + node.Zone + "/" + node.Rack
 	case kind == "rack" || kind == "host":
 		return "host " + node.Host
 	}

@@ -32,6 +32,8 @@ type Change struct {
 	// CheckedEpoch accompanies Register from format 4 on, and is the epoch of the map with which the leader
 	// compared the entries. An entry that would undo a later start or removal is skipped.
 	CheckedEpoch model.Epoch `cbor:"12,keyasint,omitempty"`
+	// Maintenance needs format 5.
+	Maintenance *Maintenance `cbor:"646,keyasint,omitempty"`
 }
 
 // HealthChange replaces the health of one incarnation of a node.
@@ -94,6 +96,8 @@ type SetWeight struct {
 type Environment struct {
 	Format          model.Format
 	IsCollectionOff bool
+	// Time is the cluster's time, in milliseconds since the Unix epoch.
+	Time int64
 	// IsPartitionEmpty reports whether the index has no blob in a partition. The owners of an empty
 	// partition have nothing to copy, so a move confirms them at once. Nil means that none is empty.
 	IsPartitionEmpty func(model.PartitionID) bool
@@ -127,6 +131,8 @@ func (m *Map) Apply(change *Change, environment Environment) (*Map, error) {
 			func(node *Node) error { return next.setWeight(node, change.SetWeight.Weight) })
 	case len(change.Forget) > 0:
 		err = cmp.Or(next.visitNodes(change.Forget, next.forgetNode), m.checkRemovalSafety(environment))
+	case change.Maintenance != nil && environment.Format >= model.Format5:
+		err = next.setMaintenance(change.Maintenance)
 	default:
 		err = model.Errorf(model.CodeInvalidArgument, "the map change has no field that this version knows")
 	}

@@ -66,11 +66,6 @@ func CountDomains(paths []DomainPath) (counts DomainCounts) {
 	return counts
 }
 
-// GetLabel returns the label that the process states for a level.
-func (r *Registration) GetLabel(level Level) string {
-	return [LevelCount]string{r.Zone, r.Rack, r.Host, r.Name}[level]
-}
-
 // GetDomainPath returns the failure domains of a node of this map.
 func (m *Map) GetDomainPath(node model.NodeID) DomainPath {
 	m.domains.once.Do(func() { m.domains.paths = m.computeDomainPaths() })

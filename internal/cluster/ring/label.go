@@ -9,6 +9,35 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
+// Labels name the failure domains of a process. Each may be empty. The JSON names are also the CBOR keys.
+type Labels struct {
+	Zone string `json:"zone"`
+	Rack string `json:"rack"`
+	Host string `json:"host"`
+}
+
+// GetLabels returns the labels that the process states.
+func (r *Registration) GetLabels() Labels { return Labels{Zone: r.Zone, Rack: r.Rack, Host: r.Host} }
+
+// Get returns the label of a level that is wider than LevelNode.
+func (l Labels) Get(level Level) string { return [LevelNode]string{l.Zone, l.Rack, l.Host}[level] }
+
+// MayShareDomain is false only if the labels prove that two processes are in different domains of the level.
+// It serves for the processes that are not in the map.
+func (l Labels) MayShareDomain(other Labels, level Level) bool {
+	differs := func(level Level) bool {
+		own, others := FoldLabel(l.Get(level)), FoldLabel(other.Get(level))
+		return own != "" && others != "" && own != others
+	}
+	isSameHost := l.Host != "" && other.Host != "" && !differs(LevelHost)
+	for wider := range level + 1 {
+		if differs(wider) && (level != LevelHost || !isSameHost) {
+			return false
+		}
+	}
+	return true
+}
+
 // brailleBlank is the one symbol that is rendered as a space.
 const brailleBlank = '\u2800'
 

@@ -15,19 +15,19 @@ func (m *Map) CheckRegistration(registration *Registration) error {
 	if err := registration.validate(); err != nil {
 		return err
 	}
-	sameDisk, sameName := m.FindNodeByDisk(registration.Disk), m.FindNodeByName(registration.Name)
-	for _, other := range []*Node{sameDisk, sameName} {
-		if other != nil && !other.Health.IsDown && other.Address != registration.Address {
-			return model.Errorf(
-				model.CodeConflict,
-				"data node %q at %s is running with the same name or disk ID as %q at %s: "+
-					"stop it, or use another name and data directory",
-				other.Name,
-				other.Address,
-				registration.Name,
-				registration.Address,
-			)
-		}
+	isInConflict := func(other *Node) bool {
+		return other != nil && !other.Health.IsDown && other.Address != registration.Address
+	}
+	sameDisk := m.FindNodeByDisk(registration.Disk)
+	if isInConflict(sameDisk) {
+		return model.Errorf(model.CodeConflict,
+			"data node %q at %s is running with the same disk ID, so one directory is a copy of the other: "+
+				"stop the copy, and start it on an empty directory", sameDisk.Name, sameDisk.Address)
+	}
+	if sameName := m.FindNodeByName(registration.Name); isInConflict(sameName) {
+		return model.Errorf(model.CodeConflict,
+			"data node %q at %s is running with the same name: stop it, or use another --name",
+			sameName.Name, sameName.Address)
 	}
 	isFull := len(m.nodes) >= MaxNodeCount && m.countNodes(func(*Node) bool { return true }) >= MaxNodeCount
 	if sameDisk == nil && isFull {
@@ -78,9 +78,8 @@ func (b *mapBuilder) registerNode(registration Registration, isFull bool) {
 		node = &Node{Registration: Registration{Weight: registration.Weight}, ID: b.GetMaxNodeID() + 1}
 		node.WasRetiring = b.takeRetirement(registration.Disk)
 	} else if node.StartID == registration.StartID && node.State != NodeReplaced {
-		// A process that started before format 5 states its zone again.
-		if registration.Zone != "" && registration.Zone != node.Zone && b.environment.Format >= model.Format5 {
-			b.setZone(b.editNode(node), registration.Zone)
+		if node.LacksZone(&registration, b.environment.Format) {
+			b.setZone(b.editNode(node), &registration)
 		}
 		return
 	}
@@ -88,8 +87,8 @@ func (b *mapBuilder) registerNode(registration Registration, isFull bool) {
 		b.takeName(b.editNode(other), hasNewName)
 	}
 	node = b.editNode(node)
-	b.setZone(node, registration.Zone)
-	registration.Weight, registration.Zone = node.Weight, node.Zone
+	b.setZone(node, &registration)
+	registration.Weight, registration.Zone, registration.HasFlash = node.Weight, node.Zone, node.HasFlash
 	node.Registration = registration
 	if isJoining {
 		b.requireZone(node)

@@ -47,6 +47,8 @@ type Registration struct {
 	Weight uint32 `cbor:"7,keyasint,omitempty"`
 	// Zone is never stored before format 5. If it is empty, the node keeps the zone that it has.
 	Zone string `cbor:"640,keyasint,omitempty"`
+	// HasFlash means that the node has a flash cache. Only reads in zones depend on it, so it is stored with Zone.
+	HasFlash bool `cbor:"643,keyasint,omitempty"`
 }
 
 // Health is the controller's verdict on a node.
@@ -107,6 +109,9 @@ type Node struct {
 	NeedsZone bool `cbor:"641,keyasint,omitempty"`
 	// RackBeforeZones is the rack label that the node had when it got its first zone, or nil if it joined with one.
 	RackBeforeZones *string `cbor:"642,keyasint,omitempty"`
+	// MaintenanceUntil is the cluster's time before which the node's outage starts no repair, in milliseconds since
+	// the Unix epoch, or zero.
+	MaintenanceUntil int64 `cbor:"645,keyasint,omitempty"`
 }
 
 // CanStore reports whether a write to the node is expected to succeed.

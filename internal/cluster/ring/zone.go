@@ -1,6 +1,10 @@
 package ring
 
-import "photostore/internal/cluster/model"
+import (
+	"sync"
+
+	"photostore/internal/cluster/model"
+)
 
 // Zones take effect at once for the whole cluster, when the last data node gets one. Placement by the zones of only
 // some nodes would send a copy of everything to the first of them. Three rules keep the labels from changing the
@@ -27,6 +31,12 @@ func (m *Map) UsesZones() bool {
 // DelaysZones reports whether the node has no zone, and may hold vnodes now or after its return.
 func (n *Node) DelaysZones() bool { return n.Zone == "" && !n.NeedsZone && !n.IsRemoved() }
 
+// LacksZone reports whether the record of a running process has yet to store the zone that the process states,
+// because it registered before format 5.
+func (n *Node) LacksZone(registration *Registration, format model.Format) bool {
+	return registration.Zone != "" && registration.Zone != n.Zone && format >= model.Format5
+}
+
 func (n *Node) getRackInEffect(usesZones bool) string {
 	if !usesZones && n.RackBeforeZones != nil {
 		return *n.RackBeforeZones
@@ -35,15 +45,46 @@ func (n *Node) getRackInEffect(usesZones bool) string {
 }
 
 // setZone gives a node that editNode returned the zone of its registration. The caller replaces Rack afterwards.
-func (b *mapBuilder) setZone(node *Node, zone string) {
-	if zone == "" || b.environment.Format < model.Format5 {
+func (b *mapBuilder) setZone(node *Node, registration *Registration) {
+	if registration.Zone == "" || b.environment.Format < model.Format5 {
 		return
 	}
 	if node.Zone == "" && node.Incarnation > 0 {
 		node.RackBeforeZones = new(node.Rack)
 	}
-	node.Zone, node.NeedsZone = zone, false
+	node.Zone, node.HasFlash, node.NeedsZone = registration.Zone, registration.HasFlash, false
 }
 
 // requireZone sets NeedsZone for a node that editNode returned, and that joins or returns to the members.
 func (b *mapBuilder) requireZone(node *Node) { node.NeedsZone = node.Zone == "" && b.base.UsesZones() }
+
+// LocalZone is the zone of this process. Nil stands for a process without one. It is safe for concurrent use.
+type LocalZone struct {
+	foldedLabel string
+	// isLocalByLabel saves FoldLabel on the path of each read.
+	isLocalByLabel sync.Map
+}
+
+// NewLocalZone returns nil for an empty label.
+func NewLocalZone(label string) *LocalZone {
+	if label == "" {
+		return nil
+	}
+	return &LocalZone{foldedLabel: FoldLabel(label)}
+}
+
+// IsLocal reports whether the node is known to be in this zone.
+func (z *LocalZone) IsLocal(node *Node) bool {
+	if z == nil || node.Zone == "" {
+		return false
+	}
+	isLocal, exists := z.isLocalByLabel.Load(node.Zone)
+	if !exists {
+		isLocal = FoldLabel(node.Zone) == z.foldedLabel
+		z.isLocalByLabel.Store(node.Zone, isLocal)
+	}
+	return isLocal.(bool)
+}
+
+// IsRemote reports whether the node is known to be in another zone.
+func (z *LocalZone) IsRemote(node *Node) bool { return z != nil && node.Zone != "" && !z.IsLocal(node) }

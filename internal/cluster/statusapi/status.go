@@ -3,6 +3,7 @@ package statusapi
 
 import (
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 )
 
 // Safety summarizes the redundancy of the stored data.
@@ -47,6 +48,11 @@ type Status struct {
 	Safety            Safety            `json:"safety"`
 	FailuresTolerated FailuresTolerated `json:"failures_tolerated"`
 	Advice            []Advice          `json:"advice"`
+
+	// DomainLosses has the host, and each wider level that has labels, widest first. Summarize completes it.
+	DomainLosses []DomainLoss `json:"domain_losses"`
+	// RefusedNodes are not among DataNodes.
+	RefusedNodes []RefusedNode `json:"refused_nodes"`
 
 	ReplicaCount int             `json:"replicas"`
 	Partitions   PartitionCounts `json:"partitions"`
@@ -116,7 +122,7 @@ type PartitionCounts struct {
 	Writable int `json:"writable"`
 	// ByCopyCount[k] counts the partitions of which every blob is known to have k live copies.
 	ByCopyCount []int `json:"by_copy_count"`
-	// UnderSpread counts the partitions that have N copies, in fewer racks or hosts than they should.
+	// UnderSpread counts the partitions that have N copies, in fewer zones, racks or hosts than they should.
 	UnderSpread int `json:"under_spread"`
 	// Unavailable lists the first 100 partitions without a verified copy.
 	Unavailable []model.PartitionID `json:"unavailable"`
@@ -124,7 +130,9 @@ type PartitionCounts struct {
 
 // Spread says how evenly the members are filled. A ratio compares a node with its target share.
 type Spread struct {
-	// FailureDomain is "rack", "host" or "node", or empty while there are fewer than N members.
+	// UsesZones means that every data node that may hold vnodes has a zone.
+	UsesZones bool `json:"uses_zones"`
+	// FailureDomain is "zone", "rack", "host" or "node", or empty while there are fewer than N members.
 	FailureDomain      string `json:"failure_domain"`
 	FailureDomainCount int    `json:"failure_domain_count"`
 	// Every partition has verified copies in VerifiedDomainCount of them, and should in ExpectedDomainCount.
@@ -228,6 +236,7 @@ type DataNodeStatus struct {
 	Address      string            `json:"address"`
 	Host         string            `json:"host"`
 	Rack         string            `json:"rack"`
+	Zone         string            `json:"zone"`
 	Weight       uint32            `json:"weight"`
 	TargetVnodes float64           `json:"target_vnodes"`
 	// AssignedBytes is the size of the node's partitions in the index, and ShareBytes its ideal value.
@@ -259,6 +268,8 @@ type DataNodeStatus struct {
 	IsErasing bool `json:"erasing"`
 	// NeedsSalvage means that the node deletes nothing, because no salvage has searched it since a restore.
 	NeedsSalvage bool `json:"needs_salvage"`
+	// MaintenanceSeconds is the rest of the node's maintenance.
+	MaintenanceSeconds int64 `json:"maintenance_seconds,omitempty"`
 	// RepairInSeconds is the rest of the repair delay of a node that is down.
 	RepairInSeconds int64     `json:"repair_in_seconds,omitempty"`
 	DiskError       string    `json:"disk_error,omitempty"`
@@ -269,6 +280,8 @@ type DataNodeStatus struct {
 type MetaNodeStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	// Labels are empty while the member does not answer the leader.
+	ring.Labels
 	// Role is "leader", "follower" or "learner".
 	Role string `json:"role"`
 	IsUp bool   `json:"up"`
@@ -287,6 +300,8 @@ type GatewayStatus struct {
 	IsUp    bool   `json:"up"`
 	// Release is empty unless the node reports to the leader.
 	Release string `json:"release"`
+	// Zone is empty while the gateway is down.
+	Zone string `json:"zone"`
 	// Traffic is zero while the gateway is down.
 	Traffic Traffic `json:"traffic"`
 }

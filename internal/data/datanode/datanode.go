@@ -45,9 +45,7 @@ type Config struct {
 	AdvertiseAddress string
 	MetaAddresses    []string
 	Credentials      *rpc.Credentials
-	// Host and Rack are the node's failure domains.
-	Host string
-	Rack string
+	Labels           ring.Labels
 	// Weight is the node's share of the ring when it first joins. It defaults to its capacity in GiB.
 	Weight uint32
 	// CapacityBytes limits the stored data. Zero leaves only the file system's limit.
@@ -150,6 +148,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer n.meta.Close()
 	n.openDataKeys(&config)
 	n.reconciler, err = reconcile.New(reconcile.Config{
+		Zone:  ring.NewLocalZone(config.Labels.Zone),
 		Store: n.store, Index: n.meta, Peers: peers{n.meta.GetTransport(), n.keys},
 		Clock: time.Now, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,
 		Metrics: config.Metrics, Keys: n.keys, MaxStepBytes: memory.getBackfillBytes(),
@@ -180,13 +179,15 @@ func newRegistration(config *Config, store *blobstore.Store, listenAddress net.A
 	const gibibyte = 1 << 30
 	capacityWeight := uint32(min(max((store.GetUsage().CapacityBytes+gibibyte/2)/gibibyte, 1), ring.MaxWeight))
 	return ring.Registration{
-		Disk:    store.GetIdentity().DiskID,
-		StartID: model.DrawID(),
-		Name:    config.Name,
-		Address: cmp.Or(config.AdvertiseAddress, listenAddress.String()),
-		Host:    config.Host,
-		Rack:    config.Rack,
-		Weight:  cmp.Or(config.Weight, capacityWeight),
+		Disk:     store.GetIdentity().DiskID,
+		StartID:  model.DrawID(),
+		Name:     config.Name,
+		Address:  cmp.Or(config.AdvertiseAddress, listenAddress.String()),
+		Zone:     config.Labels.Zone,
+		Rack:     config.Labels.Rack,
+		Host:     config.Labels.Host,
+		HasFlash: config.Flash.Directory != "",
+		Weight:   cmp.Or(config.Weight, capacityWeight),
 	}
 }
 

@@ -259,6 +259,7 @@ func (r *Reconciler) planPulls(task *backfillTask, result *comparison, available
 	if task.assigned.IsRepair {
 		task.lostCopyCount = max(1, len(result.page.Record.Owners)-equalCount)
 	}
+	sources, equalCount = preferLocalSources(&result.page.Record, sources, equalCount, r.Zone)
 	for _, ref := range result.missing {
 		if !available.isEmpty() {
 			available.bytes, available.blobs = available.bytes-int64(ref.Size), available.blobs-1

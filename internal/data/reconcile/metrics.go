@@ -16,7 +16,7 @@ type metrics struct {
 	copiedBlobs, copiedBytes, lostBlobs prometheus.Counter
 	listedRows, digestMismatches        prometheus.Counter
 	confirmedPartitions, failedSteps    prometheus.Counter
-	unlabeledBlobs                      prometheus.Counter
+	unlabeledBlobs, crossZoneBytes      prometheus.Counter
 	deletedBlobs                        *prometheus.CounterVec
 	backlog, sweptFloor                 prometheus.Gauge
 }
@@ -30,6 +30,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	created := &metrics{
 		copiedBlobs: newCounter(factory, "photostore_backfill_blobs_total", "Blobs copied to this node."),
 		copiedBytes: newCounter(factory, "photostore_backfill_bytes_total", "Bytes copied to this node."),
+		crossZoneBytes: newCounter(factory, "photostore_backfill_cross_zone_bytes_total",
+			"Bytes that backfill has fetched from data nodes in other zones."),
 		lostBlobs: newCounter(factory, "photostore_lost_blobs_total",
 			"Indexed blobs that every holder reported missing."),
 		unlabeledBlobs: newCounter(factory, "photostore_backfill_unlabeled_blobs_total",

@@ -83,6 +83,30 @@ func listSources(page *indexquery.PartitionPage, self model.NodeID) (sources []*
 	return append(sources, page.OtherNodes...), equalCount
 }
 
+// preferLocalSources makes the complete and healthy sources in this node's zone the only ones that are asked first,
+// if there are any. In a rebalancing that is the donor. A retiring donor does not count: its one disk would be the
+// source of everything that it holds.
+func preferLocalSources(
+	partition *ring.Partition, sources []*ring.Node, equalCount int, zone *ring.LocalZone,
+) (ordered []*ring.Node, localCount int) {
+	var others []*ring.Node
+	for index, source := range sources {
+		coversSource := func(held ring.CopyRange) bool {
+			return held.Node == source.ID && held.Incarnation == source.Incarnation && held.From == 0
+		}
+		isComplete := index < equalCount || slices.ContainsFunc(partition.RetainedRanges, coversSource)
+		if isComplete && source.IsMember() && !source.Health.IsDown && !source.Health.IsSlow && zone.IsLocal(source) {
+			ordered = append(ordered, source)
+		} else {
+			others = append(others, source)
+		}
+	}
+	if len(ordered) == 0 {
+		return sources, equalCount
+	}
+	return append(ordered, others...), len(ordered)
+}
+
 // copyBlobs asks one source after the other for each blob until it is durable on this disk, and
 // returns the bytes that were copied.
 func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
@@ -168,6 +192,9 @@ func (r *Reconciler) storeFetched(outcome FetchOutcome, writes *sync.WaitGroup) 
 	var data []byte
 	if outcome.Payload != nil {
 		data = outcome.Payload.Bytes
+	}
+	if r.Zone.IsRemote(source) {
+		r.metrics.crossZoneBytes.Add(float64(len(data)))
 	}
 	for index, result := range outcome.Response.Results {
 		p := pulls[index]

@@ -52,6 +52,8 @@ type Config struct {
 	// OfferToCache, unless nil, gets each copied blob that readers will ask this node for. data is valid
 	// only during the call, which must not block.
 	OfferToCache func(ref model.BlobRef, data []byte)
+	// Zone is nil for a node without one.
+	Zone *ring.LocalZone
 	// Keys and Metrics may be nil.
 	Keys    KeyEraser
 	Metrics prometheus.Registerer

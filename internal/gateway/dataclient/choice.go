@@ -41,6 +41,8 @@ const (
 // observations. It performs no I/O, and is safe for concurrent use.
 type NodeSelector struct {
 	random Randomness
+	// zone is nil for a gateway without one.
+	zone *ring.LocalZone
 	// A node can be healthy for reads and not for writes, so each has its own tracker.
 	reads, writes *healthTracker
 	// fastestAckLatency is the usual time until the first owner has acknowledged a write.

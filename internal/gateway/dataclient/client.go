@@ -45,6 +45,8 @@ type Config struct {
 	Link *Link
 	// CacheBytes bounds the blob cache. Zero turns it off.
 	CacheBytes int64
+	// Zone, unless empty, is the gateway's zone, whose replicas its reads prefer.
+	Zone string
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -60,6 +62,8 @@ type Client struct {
 	// origin is the zero of getTime.
 	origin time.Time
 	*NodeSelector
+	// crossZoneReads and crossZoneWrites count bytes.
+	crossZoneReads, crossZoneWrites prometheus.Counter
 
 	readRunner  hedge.Runner[*readCall]
 	writeRunner hedge.Runner[*StoredBlob]
@@ -69,6 +73,13 @@ type Client struct {
 func New(config Config) *Client {
 	client := &Client{maps: config.Maps, transport: config.Transport, keys: config.Keys, origin: time.Now()}
 	client.NodeSelector = NewNodeSelector(newSystemRandomness(), config.Transport.CheckRoute, config.Metrics)
+	client.zone = ring.NewLocalZone(config.Zone)
+	crossZoneBytes := promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "photostore_gateway_cross_zone_bytes_total",
+		Help: "Bytes of blobs that were read from or sent to data nodes in other zones.",
+	}, []string{"operation"})
+	client.crossZoneReads = crossZoneBytes.WithLabelValues("read")
+	client.crossZoneWrites = crossZoneBytes.WithLabelValues("write")
 	client.link = cmp.Or(config.Link, newUnboundedLink())
 	if config.CacheBytes > 0 {
 		client.cache = newBlobCache(config.CacheBytes, promauto.With(config.Metrics))

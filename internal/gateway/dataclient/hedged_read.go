@@ -42,6 +42,7 @@ type hedgedRead struct {
 func (c *Client) readFromHolders(ctx context.Context, placementMap *ring.Map, read *rangeRead) (*buffer.Buffer, error) {
 	plan := &hedgedRead{client: c, read: read}
 	plan.order.listHolders(c.NodeSelector, placementMap, read.blob.ID, c.getTime())
+	plan.order.preferLocalZone(read.span.Length, c.getTime())
 	if !plan.order.hasNext() {
 		return nil, fmt.Errorf("its partition has no holder at epoch %d", placementMap.GetEpoch())
 	}
@@ -149,6 +150,9 @@ func (h *hedgedRead) startCall(
 	call.sent = method.Start(context.Background(), c.transport, node.Address, &call.request, nil,
 		func(_ *rpc.Empty, data *buffer.Buffer, err error) {
 			c.reads.endCall(&call.nodeCall, c.getTime(), err)
+			if err == nil && c.zone.IsRemote(node) {
+				c.crossZoneReads.Add(float64(data.Len()))
+			}
 			call.data, call.err = data, err
 			reporter.Report(call)
 		})

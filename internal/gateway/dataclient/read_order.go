@@ -16,6 +16,9 @@ const (
 	redirectGainFactor = 2
 	// Random arrivals alone leave up to pendingCallSlack calls pending on a node.
 	pendingCallSlack = 4
+	// minLocalReadSize is the shortest read for which a seek in this zone is worth more than a hit on flash in
+	// another. In a photo feed, 15% of the reads are that long, and they carry most of the bytes.
+	minLocalReadSize = 256 << 10
 )
 
 // readOrder decides which holder of a blob a read asks next. It performs no I/O and reads no clock.
@@ -35,14 +38,18 @@ type readOrder struct {
 	healthyCount  int
 	storage       [ring.MaxReplicaCount]*ring.Node
 	redirectCount int
-	// redirectSource is the first node that has redirected the read, or nil.
+	// redirectSource is the first node that has redirected the read, or nil. No other node's flash caches the blob.
 	redirectSource *ring.Node
+	preferred      model.NodeID
+	// idleOnlyNode, unless nil, is asked before the preferred reader, and serves only if its disk is idle.
+	idleOnlyNode *ring.Node
 }
 
 func (o *readOrder) listHolders(selector *NodeSelector, placementMap *ring.Map, id model.BlobID, now time.Duration) {
 	holders, confirmedCount := placementMap.AppendReadOrder(o.storage[:0], placementMap.LocateBlob(id))
 	o.selector, o.unasked = selector, holders
 	preferred, unsuspectedCount := placementMap.GetPreferredReader(id), 0
+	o.preferred = preferred
 	for index, node := range holders {
 		health := o.getHealth(node)
 		isSuspect := health.isSuspect(now) && (node.ID != preferred || !health.mayHaveOnlyMissedCache(now))
@@ -65,6 +72,26 @@ func (o *readOrder) listHolders(selector *NodeSelector, placementMap *ring.Map, 
 	if index > 0 && !o.isCongested(healthy[index], healthy[0], now) {
 		moveElement(healthy, index, 0)
 	}
+}
+
+// preferLocalZone moves a healthy owner in the gateway's zone to the front, unless that would waste the flash.
+//
+// If each zone read from its own owner, all N flash caches would hold the same blobs. So where the preferred reader
+// has flash, it stays the only one that caches the blob, and it serves all short reads. A long read goes to the local
+// owner while that disk is idle, and otherwise to the preferred reader. Locality thus uses only spare disk time.
+func (o *readOrder) preferLocalZone(length int, now time.Duration) {
+	healthy := o.unasked[:o.healthyCount]
+	index := slices.IndexFunc(healthy, o.selector.zone.IsLocal)
+	if index <= 0 || o.isCongested(healthy[index], healthy[0], now) {
+		return
+	}
+	if first := healthy[0]; first.ID == o.preferred && first.HasFlash {
+		if length < minLocalReadSize {
+			return
+		}
+		o.idleOnlyNode, o.redirectSource = healthy[index], first
+	}
+	moveElement(healthy, index, 0)
 }
 
 // moveElement moves nodes[from] to the lower index to, and keeps the order of the others.
@@ -109,6 +136,9 @@ func (o *readOrder) takeNext(now time.Duration) (node *ring.Node, maxQueueTime t
 		return node, 0
 	}
 	minGain := max(redirectGainFactor*o.selector.redirectLatency.Get(), time.Microsecond)
+	if node == o.idleOnlyNode && o.redirectCount == 0 {
+		return node, minGain
+	}
 	return node, o.estimateQueueTime(o.unasked[0], now) + minGain
 }
 
@@ -121,5 +151,8 @@ func (o *readOrder) recordRedirect(call *nodeCall, now time.Duration) {
 	o.healthyCount++
 	o.redirectCount++
 	o.redirectSource = cmp.Or(o.redirectSource, call.node)
-	o.sortByQueueTime(now)
+	// The preferred reader is next whatever its queue, because it may have the blob on flash.
+	if call.node != o.idleOnlyNode || o.redirectCount > 1 {
+		o.sortByQueueTime(now)
+	}
 }

@@ -117,6 +117,9 @@ func (w *blobWrite) sendCall(reporter hedge.Reporter[*StoredBlob], pending Write
 	node := pending.GetNode()
 	w.request.ID, w.request.DiskID = pending.GetBlob().ID, node.Disk
 	w.request.IsPreferredReader = node.ID == pending.attempt.preferredReader
+	if w.client.zone.IsRemote(node) {
+		w.client.crossZoneWrites.Add(float64(w.data.Len()))
+	}
 	method := adaptMethod(wire.MethodPutBlob, w.data.Len()).WithTLSBypass(w.payloadTag).
 		WithDeadline(w.client.origin.Add(w.plan.startedAt + transferTimeout)).
 		WithQueueTimeResult(&pending.call.queueTime)

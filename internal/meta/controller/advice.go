@@ -25,7 +25,8 @@ var plainShellWord = regexp.MustCompile(`^[\w./:@+=,-]+$`)
 // listAdvice returns first what stops clients, then what is at risk, and then everything else.
 func listAdvice(status *statusapi.Status) []statusapi.Advice {
 	all := slices.Concat(adviseOnRestore(status), adviseOnClients(status), adviseOnRedundancy(status),
-		adviseOnDataNodes(status), adviseOnRackLabels(status), adviseOnSpace(status), adviseOnSettings(status),
+		adviseOnDataNodes(status), adviseOnRefusals(status), adviseOnLabels(status),
+		adviseOnSpace(status), adviseOnSettings(status),
 		adviseOnErrors(status), adviseOnBackup(status), adviseOnMirrors(status), adviseOnClock(status.Clock))
 	return append([]statusapi.Advice{}, all...) // JSON shows an empty array, not null.
 }
@@ -104,9 +105,9 @@ func adviseOnRedundancy(status *statusapi.Status) (all []statusapi.Advice) {
 	}
 	if partitions.UnderSpread > 0 {
 		all = append(all, statusapi.Advice{
-			Problem: fmt.Sprintf("%d of %d partitions have their copies in too few racks or hosts",
+			Problem: fmt.Sprintf("%d of %d partitions have their copies in too few zones, racks or hosts",
 				partitions.UnderSpread, partitions.Total),
-			Remedy: "give every rack and host a running node with free space; the copies then move by themselves",
+			Remedy: "give every zone, rack and host a running node with free space; the copies then move by themselves",
 		})
 	}
 	return all
@@ -140,7 +141,8 @@ type nodeDiagnosis struct {
 
 // conditionOrder lists the conditions from the most to the least serious.
 var conditionOrder = []string{
-	"failed", "repairing", "crash loop", "down", "full", "blocked", "stalled", "slow", "flash", "nearly full",
+	"failed", "repairing", "crash loop", "down", "maintenance",
+	"full", "blocked", "stalled", "slow", "flash", "nearly full",
 	"dead", "retired",
 }
 
@@ -214,6 +216,11 @@ func diagnoseDataNode(status *statusapi.Status, node statusapi.DataNodeStatus) n
 	case node.State == "down" && node.IsRetiring:
 		return diagnose("repairing", "down; its copies are not all restored yet",
 			"keep its disk until the repair has ended, or start it again", "", false)
+	case node.State == "down" && node.MaintenanceSeconds > 0:
+		problem := fmt.Sprintf("down for maintenance; repair starts in %s",
+			time.Duration(node.RepairInSeconds)*time.Second)
+		return diagnose("maintenance", problem, "start it before then, or end the maintenance to repair it",
+			"photostore node maintenance --end", true)
 	case node.State == "down":
 		problem := fmt.Sprintf("down; repair starts in %s", time.Duration(node.RepairInSeconds)*time.Second)
 		return diagnose("down", problem, "start it again, or repair now", retireCommand, true)

@@ -72,11 +72,6 @@ func New() *Controller {
 
 // HandleHeartbeat records a heartbeat, and queues the node's registration if the map lacks it.
 func (c *Controller) HandleHeartbeat(view View, request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
-	if request.Cluster != 0 && request.Cluster != view.State.Cluster {
-		return nil, model.Errorf(model.CodeWrongCluster,
-			"the disk of data node %q belongs to cluster %016x, and this is cluster %016x",
-			request.Registration.Name, request.Cluster, view.State.Cluster)
-	}
 	// A node that has received no reply since a restore cannot know that its blobs need a salvage.
 	if request.ReportLineage != nil && *request.ReportLineage < view.State.Lineage && request.Report.BlobCount > 0 {
 		request.Report.NeedsSalvage = true
@@ -108,6 +103,9 @@ func (c *Controller) Step(now time.Time, view View) *ring.Change {
 	if moves := listSubstitutions(c.summary); len(moves) > 0 {
 		c.isPlanStale = true
 		return &ring.Change{Moves: moves}
+	}
+	if changes := c.summary.listLastCopyRepairs(now.Add(view.ClockOffset)); len(changes) > 0 {
+		return &ring.Change{Health: changes}
 	}
 	if moves := c.listPlannedMoves(now, view, fleet); len(moves) > 0 {
 		return &ring.Change{Moves: moves}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -59,7 +60,7 @@ func (c *Controller) trackProgress(now time.Time, fleet fleetReport, isPaused bo
 type inFlight struct {
 	total, active, repairs int
 	// freeBytes is the space that remains once they are copied.
-	freeBytes int64
+	freeBytes, capacityBytes int64
 }
 
 // dispatcher selects the pending moves that start in one change.
@@ -73,7 +74,9 @@ type dispatcher struct {
 	isRepairing bool
 	// isOffPlan means that a selected move deviates from the plan.
 	isOffPlan bool
-	selector  *ownerSelector
+	// isZoneLost means that a zone has dead nodes and no member.
+	isZoneLost bool
+	selector   *ownerSelector
 }
 
 func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progress, usage planner.Usage) *dispatcher {
@@ -82,6 +85,7 @@ func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progre
 		usage:            usage,
 		window:           s.placementMap.GetPartitionCount(),
 		inFlight:         make([]inFlight, len(s.nodes)),
+		isZoneLost:       isZoneLost(s.placementMap),
 		selector:         newOwnerSelector(s),
 	}
 	if cost := fleet.blobBytes + fleet.blobCount*blobOverheadBytes; cost > 0 {
@@ -92,6 +96,7 @@ func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progre
 		counts := &d.inFlight[node.ID]
 		counts.freeBytes = math.MaxInt64
 		if report := fleet.observations[node.ID].report; report.CapacityBytes > 0 {
+			counts.capacityBytes = report.CapacityBytes
 			// A confirmation may be newer than the report.
 			counts.freeBytes = report.FreeBytes - max(0, node.CopiedBytes-report.CopiedBytes)
 		}
@@ -116,6 +121,20 @@ func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progre
 	return d
 }
 
+func isZoneLost(placementMap *ring.Map) bool {
+	deadZones, liveZones := map[ring.DomainID]bool{}, map[ring.DomainID]bool{ring.UnknownZone: true}
+	for node := range placementMap.Nodes() {
+		zone := placementMap.GetDomainPath(node.ID)[ring.LevelZone]
+		if node.IsMember() {
+			liveZones[zone] = true
+		} else if node.State == ring.NodeActive {
+			deadZones[zone] = true
+		}
+	}
+	maps.DeleteFunc(deadZones, func(zone ring.DomainID, _ bool) bool { return liveZones[zone] })
+	return len(deadZones) > 0
+}
+
 // estimateDiskBytes returns the space that one replica of the partition takes.
 func (d *dispatcher) estimateDiskBytes(partition model.PartitionID) int64 {
 	if d.usage == nil {
@@ -128,8 +147,12 @@ func (d *dispatcher) estimateDiskBytes(partition model.PartitionID) int64 {
 func (d *dispatcher) listMoves(lastKind moveKind) []ring.Move {
 	var moves []ring.Move
 	for _, pending := range d.pending {
-		if len(moves) == maxMovesPerChange || pending.kind > lastKind || (pending.kind >= moveRetire && d.isRepairing) {
+		isPostponed := pending.kind > lastKind || (pending.kind >= moveRetire && d.isRepairing)
+		if len(moves) == maxMovesPerChange || (isPostponed && d.underSpreadCount == 0) {
 			break
+		}
+		if isPostponed && !d.isSpreadRestorableWithoutCopy(pending.partition) {
+			continue
 		}
 		if claims := d.selectClaims(pending); claims != nil {
 			moves = append(moves, newMove(pending.partition, claims))
@@ -137,6 +160,21 @@ func (d *dispatcher) listMoves(lastKind moveKind) []ring.Move {
 		}
 	}
 	return moves
+}
+
+// isSpreadRestorableWithoutCopy reports whether the partition has no blobs, and owners that share more failure domains
+// than the planned ones. A substitute in such a partition is confirmed at once, so only the plan replaces it again.
+func (d *dispatcher) isSpreadRestorableWithoutCopy(partition *ring.Partition) bool {
+	return d.estimateDiskBytes(partition.ID) == 0 &&
+		d.countOverlaps(d.listPlannedClaims(partition)) < d.countOverlaps(listCurrentClaims(d.placementMap, partition))
+}
+
+func (d *dispatcher) listPlannedClaims(partition *ring.Partition) []ring.Claim {
+	claims := make([]ring.Claim, d.placementMap.GetReplicaCount())
+	for position, id := range d.plan.GetOwners(partition.ID) {
+		claims[position].Node = id
+	}
+	return claims
 }
 
 // selectClaims returns the partition's next owners and reserves their windows, or returns nil.
@@ -159,11 +197,9 @@ func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 			return claims
 		}
 	}
-	plannedIDs := d.plan.GetOwners(partition.ID)
-	planned := make([]ring.Claim, len(plannedIDs))
+	plannedIDs, planned := d.plan.GetOwners(partition.ID), d.listPlannedClaims(partition)
 	isAvailable := true
-	for position, id := range plannedIDs {
-		planned[position].Node = id
+	for _, id := range plannedIDs {
 		isAvailable = isAvailable && (partition.FindOwner(id) != nil || d.placementMap.GetNode(id).CanStore())
 	}
 	if isAvailable && d.reserveWindows(pending, planned) {
@@ -235,6 +271,9 @@ func (d *dispatcher) countOverlaps(claims []ring.Claim) int {
 // A rebalancing also needs free space on a new holder. A copy that filled the disk would be canceled, and would
 // start again as soon as its part had been deleted.
 //
+// The copies of a lost zone may not fit into the others. Full disks would stop all writes, so the repair of a
+// partition that still has two copies leaves minNodeFreeFraction of each disk for them.
+//
 // A partition without a verified copy takes no room: its backfill may never end, and must not
 // keep the partitions that have a source from being repaired.
 func (d *dispatcher) reserveWindows(pending pendingMove, claims []ring.Claim) bool {
@@ -255,6 +294,10 @@ func (d *dispatcher) reserveWindows(pending pendingMove, claims []ring.Claim) bo
 			return false
 		}
 		if pending.kind == moveRebalance && diskBytes > counts.freeBytes && !pending.partition.IsHolder(claim.Node) {
+			return false
+		}
+		isOptionalRepair := d.isZoneLost && pending.kind == moveRepair && pending.copyCount > 1
+		if isOptionalRepair && float64(counts.freeBytes-diskBytes) < minNodeFreeFraction*float64(counts.capacityBytes) {
 			return false
 		}
 		receivers = append(receivers, counts)

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -26,8 +25,6 @@ const (
 	// maxClockStep bounds what one step adds to the detection clock. A leader that was paused
 	// therefore does not attribute its own silence to the data nodes.
 	maxClockStep = 3 * StepInterval
-	// maxRegistrationCount bounds the registrations that wait for a proposal.
-	maxRegistrationCount = 1024
 )
 
 func computeHeartbeatInterval(nodeCount int) time.Duration {
@@ -56,12 +53,6 @@ func (o observation) getCopiedBytes(node *ring.Node) int64 {
 	return max(o.report.CopiedBytes, node.CopiedBytes)
 }
 
-// pendingRegistration is a heartbeat and the reading of failureDetector.clock at its arrival.
-type pendingRegistration struct {
-	wire.HeartbeatRequest
-	receivedAt time.Duration
-}
-
 // failureDetector records heartbeats and detects failures. It has its own lock, so that planning never
 // delays a heartbeat.
 type failureDetector struct {
@@ -83,6 +74,8 @@ type failureDetector struct {
 	observations map[model.NodeID]observation
 	// registrations holds the heartbeats of the processes that the map lacks.
 	registrations map[model.DiskID]pendingRegistration
+	// refusals holds the running processes that cannot register.
+	refusals map[processID]refusal
 }
 
 func newFailureDetector() *failureDetector {
@@ -93,6 +86,7 @@ func newFailureDetector() *failureDetector {
 		upSince:          map[model.NodeID]time.Duration{},
 		observations:     map[model.NodeID]observation{},
 		registrations:    map[model.DiskID]pendingRegistration{},
+		refusals:         map[processID]refusal{},
 	}
 }
 
@@ -178,26 +172,11 @@ func (d *failureDetector) recordHeartbeat(view View, request *wire.HeartbeatRequ
 	reply := &wire.HeartbeatReply{
 		State: view.State, Settings: view.Settings, Interval: d.interval, MaxNodeID: d.placementMap.GetMaxNodeID(),
 	}
-	if request.IsAddressUnverified {
-		return reply, nil
+	node, err := d.admitProcess(view, request)
+	if err != nil {
+		return nil, err
 	}
-	registration := request.Registration
-	node := d.nodesByDisk[registration.Disk]
-	if node == nil || node.StartID != registration.StartID || node.State == ring.NodeReplaced {
-		// The process does not know that its disk has joined under that name, and would replace the other disk.
-		if node != nil && node.Name == registration.FormatAlternativeName() &&
-			d.placementMap.FindNodeByName(registration.Name) != nil {
-			registration.Name = node.Name
-		}
-		if err := d.placementMap.CheckRegistration(&registration); err != nil {
-			return nil, err
-		}
-		// A disk with an error registers too, because it may hold the only copies. Its next heartbeat marks it as dead.
-		if len(d.registrations) < maxRegistrationCount {
-			pending := pendingRegistration{*request, d.clock}
-			pending.Registration = registration
-			d.registrations[registration.Disk] = pending
-		}
+	if node == nil {
 		return reply, nil
 	}
 
@@ -218,36 +197,6 @@ func (d *failureDetector) recordHeartbeat(view View, request *wire.HeartbeatRequ
 	return reply, nil
 }
 
-// takeRegistrations returns the change that registers the waiting processes, or nil.
-//
-// The kernel may deliver a killed process's heartbeat after its successor has registered. A process
-// therefore supersedes only what happened before its last reply. A running one qualifies with its next heartbeat.
-func (d *failureDetector) takeRegistrations() *ring.Change {
-	requests := slices.SortedFunc(maps.Values(d.registrations), func(a, b pendingRegistration) int {
-		return cmp.Or(cmp.Compare(a.Registration.Name, b.Registration.Name),
-			cmp.Compare(a.Registration.Disk, b.Registration.Disk))
-	})
-	maps.DeleteFunc(d.registrations, func(_ model.DiskID, request pendingRegistration) bool {
-		return d.clock-request.receivedAt > d.interval
-	})
-	var change ring.Change
-	for _, request := range requests {
-		if request.KnownEpoch != nil && *request.KnownEpoch < d.placementMap.GetSupersededEpoch(&request.Registration) {
-			continue
-		}
-		delete(d.registrations, request.Registration.Disk)
-		change.Register = append(change.Register, request.Registration)
-		if request.Report.IsFull {
-			change.FullDisks = append(change.FullDisks, request.Registration.Disk)
-		}
-	}
-	if len(change.Register) == 0 {
-		return nil
-	}
-	change.CheckedEpoch = d.placementMap.GetEpoch()
-	return &change
-}
-
 // detectChange advances the clock, and returns the registrations or else the health changes that
 // the map lacks, or nil.
 func (d *failureDetector) detectChange(now time.Time, view View) *ring.Change {
@@ -259,6 +208,7 @@ func (d *failureDetector) detectChange(now time.Time, view View) *ring.Change {
 	}
 	d.lastStep = now
 
+	d.expireRefusals()
 	if change := d.takeRegistrations(); change != nil {
 		return change
 	}

@@ -19,6 +19,14 @@ const stablePeriod = time.Minute
 
 // assessHealth returns the health that the map should show for the node. The caller holds the mutex.
 func (d *failureDetector) assessHealth(now time.Time, node *ring.Node, view View) ring.Health {
+	health := d.assessObservation(now, node, view)
+	if node.IsInMaintenance(now.Add(view.ClockOffset)) && !health.HasFailedDisk {
+		health.IsDead = health.IsDead && node.Health.IsDead
+	}
+	return health
+}
+
+func (d *failureDetector) assessObservation(now time.Time, node *ring.Node, view View) ring.Health {
 	seen := d.observations[node.ID]
 	switch {
 	case d.clock-seen.receivedAt > missedHeartbeatLimit*d.interval:

@@ -31,7 +31,7 @@ func NewCollector(getRunner func() *Runner) prometheus.Collector {
 			float64(status.Movement.RemainingBytes), nil)
 		emit("writable_partitions", "Partitions whose owners can all store blobs.", float64(status.Partitions.Writable),
 			nil)
-		emit("under_spread_partitions", "Partitions whose copies are in too few racks or hosts.",
+		emit("under_spread_partitions", "Partitions whose copies are in too few zones, racks or hosts.",
 			float64(status.Partitions.UnderSpread), nil)
 		emit("max_bytes_ratio",
 			"Bytes assigned to the fullest data node divided by its share.", status.Spread.MaxBytesRatio, nil)

@@ -88,8 +88,8 @@ type placementSummary struct {
 	writableCount int
 	// lowest is the minimum of each count over all partitions.
 	lowest ring.Redundancy
-	// unavailable are the partitions without a verified copy.
-	unavailable []model.PartitionID
+	// unavailable are the partitions without a verified copy, and lastCopies those with one.
+	unavailable, lastCopies []model.PartitionID
 	// underSpreadCount counts the partitions whose N copies are in fewer domains than the plan's.
 	underSpreadCount int
 
@@ -127,6 +127,9 @@ func summarizePlacement(placementMap *ring.Map, plan *planner.Plan) *placementSu
 func (s *placementSummary) recordRedundancy(partition *ring.Partition, redundancy ring.Redundancy) {
 	s.byCopyCount[redundancy.CopyCount]++
 	s.lowest.LowerTo(redundancy)
+	if redundancy.CopyCount == 1 {
+		s.lastCopies = append(s.lastCopies, partition.ID)
+	}
 	if redundancy.CopyCount == 0 {
 		s.unavailable = append(s.unavailable, partition.ID)
 		for _, id := range partition.ListHolders() {

@@ -51,7 +51,7 @@ func adviseOnSpace(status *statusapi.Status) []statusapi.Advice {
 		Problem: fmt.Sprintf("the usable space is %.0f%% full", space.GetUsedPercent()), Remedy: "add data nodes",
 	}
 	if space.UnusableBytes > space.FreeBytes {
-		advice.Remedy += " to the smaller racks or hosts, or in a new one"
+		advice.Remedy += " to the smaller zones, racks or hosts, or in a new one"
 	}
 	return []statusapi.Advice{advice}
 }

@@ -44,12 +44,18 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 	}
 	for node := range s.placementMap.Nodes() {
 		described := c.describeNode(node, fleet.observations[node.ID])
+		if clusterTime := now.Add(view.ClockOffset); node.IsInMaintenance(clusterTime) {
+			remaining := time.UnixMilli(node.MaintenanceUntil).Sub(clusterTime)
+			described.MaintenanceSeconds = int64(math.Ceil(remaining.Seconds()))
+		}
 		if node.Health.IsDown && !node.Health.IsDead {
 			remaining := time.UnixMilli(node.Health.DownSince).Add(settings.RepairDelay).Sub(now)
-			described.RepairInSeconds = int64(math.Ceil(max(0, remaining.Seconds())))
+			described.RepairInSeconds = max(int64(math.Ceil(remaining.Seconds())), described.MaintenanceSeconds)
 		}
 		status.DataNodes = append(status.DataNodes, described)
 	}
+	status.RefusedNodes, status.DomainLosses = c.detector.listRefusedNodes(), s.assessDataLosses(view.Log, fleet)
+	status.Spread.UsesZones = s.placementMap.UsesZones()
 	usage, isEven := view.ReadUsage(), false
 	if s.plan != nil {
 		balance := s.plan.MeasureBalance(s.placementMap, usage)
@@ -80,6 +86,7 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 		Address:           node.Address,
 		Host:              node.Host,
 		Rack:              node.Rack,
+		Zone:              node.Zone,
 		Weight:            node.Weight,
 		UnconfirmedVnodes: counts.unconfirmed,
 		RetainedVnodes:    counts.retained,

@@ -40,6 +40,12 @@ func (o *ownerSelector) selectOwner(claims []ring.Claim, position int, isExclude
 	var best *ring.Node
 	var bestPenalty int
 	var bestLoad float64
+	otherPaths := make([]ring.DomainPath, 0, ring.MaxReplicaCount)
+	for index, claim := range claims {
+		if index != position {
+			otherPaths = append(otherPaths, o.placementMap.GetDomainPath(claim.Node))
+		}
+	}
 	for _, candidate := range o.candidates {
 		load := float64(o.loads[candidate.ID]+1) / float64(candidate.Weight)
 		if best != nil && bestPenalty == 0 && load >= bestLoad {
@@ -53,10 +59,8 @@ func (o *ownerSelector) selectOwner(claims []ring.Claim, position int, isExclude
 		if !candidate.IsMember() {
 			penalty = int(ring.LevelCount) * ring.MaxReplicaCount
 		}
-		for index, claim := range claims {
-			if index != position {
-				penalty += path.CountSharedLevels(o.placementMap.GetDomainPath(claim.Node))
-			}
+		for _, other := range otherPaths {
+			penalty += path.CountSharedLevels(other)
 		}
 		if best == nil || penalty < bestPenalty || (penalty == bestPenalty && load < bestLoad) {
 			best, bestPenalty, bestLoad = candidate, penalty, load

@@ -14,7 +14,7 @@ func Summarize(status *statusapi.Status) {
 	for _, node := range status.MetaNodes {
 		if node.Role != "learner" {
 			voterCount++
-			if node.IsUp && node.Problem == "" {
+			if !isFaultyMember(node) {
 				liveVoterCount++
 			}
 		}
@@ -23,7 +23,7 @@ func Summarize(status *statusapi.Status) {
 	isGroupWhole := liveVoterCount == len(status.MetaNodes)
 	minCopyCount := slices.IndexFunc(status.Partitions.ByCopyCount, func(count int) bool { return count > 0 })
 	status.FailuresTolerated = statusapi.FailuresTolerated{
-		DataNodes: max(0, minCopyCount-1), MetaNodes: max(0, liveVoterCount-voterCount/2-1),
+		DataNodes: max(0, minCopyCount-1), MetaNodes: max(0, countSpareVoters(liveVoterCount, voterCount)),
 	}
 	switch {
 	case minCopyCount == 0 || status.Partitions.Writable == 0:
@@ -36,6 +36,7 @@ func Summarize(status *statusapi.Status) {
 	default:
 		status.Safety = statusapi.SafetySafe
 	}
+	addProcessLosses(status)
 	status.Traffic = statusapi.Traffic{}
 	for _, gateway := range status.Gateways {
 		status.Traffic.AddGateway(gateway.Traffic)

@@ -113,6 +113,10 @@ func describeMapChange(change *ring.Change, placementMap *ring.Map) string {
 		ids = append(ids, change.SetWeight.Node)
 		words = append(words, fmt.Sprint("weight=", change.SetWeight.Weight))
 	}
+	if change.Maintenance != nil {
+		ids = append(ids, change.Maintenance.Nodes...)
+		words = append(words, fmt.Sprint("for=", change.Maintenance.Duration))
+	}
 	for _, id := range ids {
 		if node := placementMap.GetNode(id); node != nil {
 			words = append(words, node.Name)

@@ -96,6 +96,7 @@ func (n *node) assembleStatus(runner *controller.Runner) *statusapi.Status {
 	status.ClusterID = n.index.GetState().Cluster.FormatHex()
 	status.Leader = n.group.GetStatus().LeaderName
 	status.MetaNodes = n.group.ListMembers()
+	n.upgrades.AddMemberLabels(status.MetaNodes)
 	status.Gateways = n.gateways.listGateways(time.Now(), n.index.ListGateways())
 	status.Mirrors = controller.DescribeMirrors(n.readClusterTime(), n.index.ListMirrors())
 	status.Clock = n.describeClock()

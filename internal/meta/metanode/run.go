@@ -24,7 +24,9 @@ import (
 	"photostore/internal/base/pebblelog"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/commit"
 	"photostore/internal/meta/consensus"
 	"photostore/internal/meta/controller"
@@ -50,6 +52,8 @@ type Config struct {
 	SetHeapLimit func(int64) int64
 	// ErasureInterval separates the passes that remove deleted keys and metadata from the files.
 	ErasureInterval time.Duration
+	// Labels serve only the status, which says whether the group survives the loss of a failure domain.
+	Labels ring.Labels
 	// HeldFormat, unless zero, keeps the leader from raising the format above it.
 	HeldFormat model.Format
 	// NewBlobStore returns the writer of the recovery log's blobs, which commits through client.
@@ -165,7 +169,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer relayClient.Close()
 	n.server = server
 	defer n.startCommitCore(config.AdvertiseAddress, relayClient)()
-	n.upgrades = upgrade.NewRunner(n.index, server, n.group.ListMembers, config.HeldFormat, config.Logger)
+	n.upgrades = upgrade.NewRunner(n.index, server, n.group.ListMembers,
+		wire.MemberRelease{HeldFormat: config.HeldFormat, Labels: config.Labels}, config.Logger)
 	server.ServeRelay(relayClient, memory.getRelayBytes())
 	server.SetReceiveBudget(memory.getArrivalBytes())
 	server.SetSendBudget(memory.getResponseBytes())

@@ -196,7 +196,9 @@ func (l *layout) listBounds() (lower, upper []int) {
 // the slots without bytes allow.
 func (l *layout) balanceVnodes(placementMap *ring.Map) {
 	lower, upper := l.listBounds()
-	lacksSlot := func(slot int, index int32) bool { return l.getBytes(slot) == 0 && l.vnodeCounts[index] < lower[index] }
+	lacksSlot := func(slot int, index int32) bool {
+		return l.getBytes(slot) == 0 && l.vnodeCounts[index] < lower[index]
+	}
 	for partition := range placementMap.Partitions() {
 		l.returnToFormerOwners(partition, lacksSlot, l.setOwner)
 	}
@@ -237,7 +239,8 @@ func (l *layout) moveBetweenDomains(slots []int, level ring.Level, limits []int)
 			return
 		}
 		position := l.random.IntN(len(receivers))
-		if donor, receiver := l.slots[slot], receivers[position]; *getSurplus(donor) > 0 && l.isAllowed(slot, receiver) {
+		donor, receiver := l.slots[slot], receivers[position]
+		if *getSurplus(donor) > 0 && l.isAllowed(slot, receiver) {
 			l.setOwner(slot, receiver)
 			*getSurplus(donor)--
 			receivers[position] = receivers[len(receivers)-1]

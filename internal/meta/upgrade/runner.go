@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,15 +46,16 @@ type Runner struct {
 	lastReport atomic.Pointer[report]
 }
 
-// NewRunner makes server report heldFormat to the leader, and refuse the processes that lack the format of index.
+// NewRunner makes server report self to the leader, and refuse the processes that lack the format of index.
 // One that was stopped during the upgrade therefore cannot misread anything.
 func NewRunner(
-	index Index, server *rpc.Server, listMembers func() []statusapi.MetaNodeStatus, heldFormat model.Format,
+	index Index, server *rpc.Server, listMembers func() []statusapi.MetaNodeStatus, self wire.MemberRelease,
 	logger *slog.Logger,
 ) *Runner {
+	self.Release = model.Release
 	server.RequireFormat(func() model.Format { return index.GetState().Format })
 	wire.MethodDescribeRelease.Handle(server, func(context.Context, *rpc.Empty) (*wire.MemberRelease, error) {
-		return &wire.MemberRelease{Release: model.Release, HeldFormat: heldFormat}, nil
+		return &self, nil
 	})
 	return &Runner{index: index, server: server, listMembers: listMembers, logger: logger}
 }
@@ -120,6 +122,17 @@ func (r *Runner) pollMembers(ctx context.Context, transport *rpc.Client) []Membe
 	}
 	calls.Wait()
 	return members
+}
+
+// AddMemberLabels sets the labels of the members that answered the last poll.
+func (r *Runner) AddMemberLabels(nodes []statusapi.MetaNodeStatus) {
+	if last := r.lastReport.Load(); last != nil {
+		for index, node := range nodes {
+			if found := slices.IndexFunc(last.members, func(m Member) bool { return m.Name == node.Name }); found >= 0 {
+				nodes[index].Labels = last.members[found].Labels
+			}
+		}
+	}
 }
 
 // AddToStatus sets the releases, the upgrade and its advice. The rest of status must be complete.

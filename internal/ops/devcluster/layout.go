@@ -41,9 +41,11 @@ type Options struct {
 	ReplicaCount  int `json:"replicas"`
 	// PartitionCount of zero selects a count that suits DataNodeCount.
 	PartitionCount int `json:"partitions"`
-	// RackCount labels the data nodes with that many racks, in turn. With zero, each node is its
+	// RackCount labels the data and metadata nodes with that many racks, in turn. With zero, each node is its
 	// own failure domain.
 	RackCount int `json:"racks"`
+	// ZoneCount labels the nodes of each role with that many zones, in turn. Each zone then has RackCount racks.
+	ZoneCount int `json:"zones,omitempty"`
 	// BasePort is the port of the first gateway. The other ports are the next free ones.
 	BasePort    int           `json:"base_port"`
 	RepairDelay time.Duration `json:"repair_delay_ns"`
@@ -69,6 +71,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("the number of gateways is %d, and must be at least 1", o.GatewayCount)
 	case o.RackCount < 0:
 		return fmt.Errorf("the number of racks is %d, and must not be negative", o.RackCount)
+	case o.ZoneCount < 0:
+		return fmt.Errorf("the number of zones is %d, and must not be negative", o.ZoneCount)
 	case o.BasePort < 1 || o.BasePort > maxPort:
 		return fmt.Errorf("the base port is %d, and must be from 1 to %d", o.BasePort, maxPort)
 	}
@@ -98,6 +102,7 @@ type Node struct {
 	MonitorAddress string `json:"monitor_address"`
 	TLSAddress     string `json:"tls_address,omitempty"`
 	Rack           string `json:"rack,omitempty"`
+	Zone           string `json:"zone,omitempty"`
 }
 
 // Layout is the stored description of a cluster.
@@ -164,8 +169,11 @@ func (l *Layout) addNodes(role Role, count int) ([]string, error) {
 		if portsPerNode > 2 {
 			node.TLSAddress = addresses[2*count+index]
 		}
-		if role == RoleData && l.Options.RackCount > 0 {
-			node.Rack = fmt.Sprintf("rack-%d", (number-1)%l.Options.RackCount+1)
+		if l.Options.ZoneCount > 0 {
+			node.Zone = fmt.Sprintf("zone-%d", (number-1)%l.Options.ZoneCount+1)
+		}
+		if role != RoleGateway && l.Options.RackCount > 0 {
+			node.Rack = fmt.Sprintf("rack-%d", (number-1)/max(l.Options.ZoneCount, 1)%l.Options.RackCount+1)
 		}
 		l.Nodes, names = append(l.Nodes, node), append(names, node.Name)
 	}

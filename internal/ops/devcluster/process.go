@@ -113,6 +113,9 @@ func (c *Cluster) listArguments(layout *Layout, node *Node) []string {
 	if node.Role == RoleData {
 		arguments = append(arguments, "--host", node.Name, "--rack="+node.Rack)
 	}
+	if node.Zone != "" {
+		arguments = append(arguments, "--zone", node.Zone)
+	}
 	if node.Role == RoleData && layout.Options.FlashBytes > 0 {
 		arguments = append(arguments,
 			"--flash-dir", c.GetFlashDirectory(node.Name), "--flash-size", fmt.Sprint(layout.Options.FlashBytes))
@@ -161,6 +164,9 @@ func (c *Cluster) startProcess(layout *Layout, node *Node) error {
 	// The last value of a name counts, so the caller's environment overrides this one.
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(layout.getProcessorLimit(node.Role))}, os.Environ()...)
 	command.Env = append(command.Env, layout.formatClusterVariable())
+	if node.Role == RoleMeta { // The previous release ignores these variables, and would refuse the flags.
+		command.Env = append(command.Env, "PHOTOSTORE_HOST="+node.Name, "PHOTOSTORE_RACK="+node.Rack)
+	}
 	command.Stdout, command.Stderr, command.ExtraFiles = log, log, []*os.File{lock}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if c.KillWithParent {

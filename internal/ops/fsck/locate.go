@@ -46,6 +46,7 @@ type BlobLocation struct {
 // CopyLocation is what one holder of a blob's partition answered.
 type CopyLocation struct {
 	Node string `json:"node"`
+	Zone string `json:"zone"`
 	Rack string `json:"rack"`
 	Host string `json:"host"`
 	// State is "intact", "corrupt", "missing" or "unreachable".
@@ -134,8 +135,9 @@ func (l *Location) addBlob(placementMap *ring.Map, blob *blobCopies) {
 	}
 	for position, id := range blob.nodes {
 		node, state := placementMap.GetNode(id), blob.states[position]
-		added.Copies = append(added.Copies,
-			CopyLocation{Node: node.Name, Rack: node.Rack, Host: node.Host, State: copyStateNames[state]})
+		added.Copies = append(added.Copies, CopyLocation{
+			Node: node.Name, Zone: node.Zone, Rack: node.Rack, Host: node.Host, State: copyStateNames[state],
+		})
 		if state == wire.CopyPresent {
 			l.Nodes = append(l.Nodes, node.Name)
 		}

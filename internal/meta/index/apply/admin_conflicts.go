@@ -14,7 +14,7 @@ func nameAdminScope(command *indexcmd.Command) string {
 		return "access key " + command.CreateAccessKey.ID
 	case command.RevokeAccessKey != nil:
 		return "access key " + *command.RevokeAccessKey
-	case change != nil && (change.SetWeight != nil ||
+	case change != nil && (change.SetWeight != nil || change.Maintenance != nil ||
 		len(change.Retire)+len(change.CancelRetirement)+len(change.Forget) > 0):
 		return "the list of data nodes"
 	case update != nil && *update != indexcmd.UpdateSettings{

@@ -90,6 +90,7 @@ func (t *Transaction) changeMap(change *ring.Change) error {
 	next, err := t.PlacementMap.Apply(change, ring.Environment{
 		Format:           t.Format,
 		IsCollectionOff:  !t.Settings.CollectionEnabled,
+		Time:             t.batch.time,
 		IsPartitionEmpty: func(partition model.PartitionID) bool { return t.digests[partition].total.Count == 0 },
 	})
 	if next != t.PlacementMap {

@@ -22,6 +22,7 @@ import {
  * @typedef {Outage & {epoch: number, replicas: number, traffic: Traffic, leader_is_new: boolean,
  *   space: import("./fleet.js").Space, mirrors: Mirror[] | null,
  *   failures_tolerated: {data_nodes: number, meta_nodes: number},
+ *   domain_losses?: {domain: string, tolerated: boolean, reason: string}[],
  *   partitions: {total: number, by_copy_count: number[], under_spread: number},
  *   spread: {fullest_node: string, max_bytes_ratio: number, emptiest_node: string, min_bytes_ratio: number,
  *     correction: string, failure_domain: string, verified_domain_count: number},
@@ -57,7 +58,7 @@ const createHeadline = (text, state = "") => createElement("p", { class: "headli
 const describeService = ({ state, reason }) => [createHeadline(state.toUpperCase(), state), createNote(reason)];
 
 /** @type {(status: Status) => void} */
-function renderSafety({ safety, replicas, partitions, spread, failures_tolerated: tolerated }) {
+function renderSafety({ safety, replicas, partitions, spread, failures_tolerated: tolerated, domain_losses: losses }) {
   const copyNotes = partitions.by_copy_count.slice(0, replicas).flatMap((count, copyCount) =>
     (count > 0 ? [`${formatCount(count, "partition")} with ${copyCount} of ${replicas} verified copies`] : []));
   const notes = [
@@ -65,6 +66,7 @@ function renderSafety({ safety, replicas, partitions, spread, failures_tolerated
     spread.failure_domain && `Each is in at least ${formatCount(spread.verified_domain_count, spread.failure_domain)}` +
       (partitions.under_spread > 0 ? ", which is too few" : ""),
     `Can lose ${formatCount(tolerated.data_nodes, "more data node")}, ${formatCount(tolerated.meta_nodes, "Raft member")}`,
+    ...(losses ?? []).map(({ domain, reason }) => (reason ? `Cannot lose a ${domain}: ${reason}` : `Can lose a ${domain}`)),
   ];
   const knownNotes = safety === "unknown" ? ["Some data nodes have yet to report to the new leader"] : notes;
   setChildren("safety", createHeadline(safety.toUpperCase(), safety), ...knownNotes.map(createNote));

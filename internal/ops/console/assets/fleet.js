@@ -6,8 +6,8 @@ import {
 
 /**
  * The fields of statusapi.DataNodeStatus that the page shows.
- * @typedef {{id: number, name: string, state: string, rack: string, host: string, vnodes: number, target_vnodes: number,
- *   unconfirmed_vnodes: number, retained_vnodes: number, usage_known: boolean, blobs: number, bytes: number,
+ * @typedef {{id: number, name: string, state: string, zone: string, rack: string, host: string, vnodes: number,
+ *   target_vnodes: number, unconfirmed_vnodes: number, retained_vnodes: number, usage_known: boolean, blobs: number, bytes: number,
  *   assigned_bytes: number, share_bytes: number, capacity_bytes: number, free_bytes: number, disk_error?: string,
  *   disk_utilization: number, flash?: Flash}} DataNode
  * @typedef {{size_bytes: number, used_bytes: number, hit_rate: number, error?: string}} Flash
@@ -83,7 +83,7 @@ function renderTable() {
   const words = filterInput.value.toLowerCase().split(/\s+/);
   const rows = currentNodes
     .filter((node) => {
-      const text = [node.name, getDisplayState(node), node.rack, node.host].join(" ").toLowerCase();
+      const text = [node.name, getDisplayState(node), node.zone, node.rack, node.host].join(" ").toLowerCase();
       return words.every((word) => text.includes(word));
     })
     .sort((a, b) => stateOrder.indexOf(getDisplayState(a)) - stateOrder.indexOf(getDisplayState(b)))
@@ -93,14 +93,14 @@ function renderTable() {
         state: getDisplayState(node) === "up" ? "" : getDisplayState(node),
         cells: [
           node.name, node.disk_error ? `${node.state}: ${node.disk_error}` : getDisplayState(node),
-          node.rack || "–", node.host || "–", formatVnodes(node), formatNumber(node.target_vnodes),
+          node.zone || "–", node.rack || "–", node.host || "–", formatVnodes(node), formatNumber(node.target_vnodes),
           formatNumber(node.unconfirmed_vnodes), ...(node.usage_known ? usage : usage.fill("unknown")),
           node.share_bytes > 0 ? `${(100 * node.assigned_bytes / node.share_bytes).toFixed(1)}%` : "–",
           formatPercent(node.disk_utilization), node.flash ? formatFlash(node.flash) : "–",
         ],
       };
     });
-  const headings = ["Name", "State", "Rack", "Host", "Vnodes", "Target", "Unconfirmed", "Blobs", "Stored", "Free", "Of share",
+  const headings = ["Name", "State", "Zone", "Rack", "Host", "Vnodes", "Target", "Unconfirmed", "Blobs", "Stored", "Free", "Of share",
     "Disk busy", "Flash"];
   setChildren("nodes", ...createRows(headings, rows));
 }
@@ -113,7 +113,7 @@ const formatUsableSpace = ({ usable_bytes: usableBytes, free_bytes: freeBytes })
 export function renderFleet(nodes, space) {
   currentNodes = nodes.toSorted((a, b) => compareNames(a.name, b.name));
   // A host without a rack is a failure domain of its own.
-  const racks = Map.groupBy(currentNodes, (node) => node.rack || node.host);
+  const racks = Map.groupBy(currentNodes, (node) => (node.zone ? `${node.zone} / ` : "") + (node.rack || node.host));
   setChildren("racks", ...[...racks].sort(([a], [b]) => compareNames(a, b)).flatMap(([name, members]) => [
     createElement("div", { class: "rack-name" }, name),
     createElement("div", { class: "rack" }, ...members.map(createCell)),

@@ -7,7 +7,7 @@ import {
 /**
  * The fields of indexquery.BucketUsage and fsck.Location that the page shows.
  * @typedef {{name: string, objects: number, bytes: number, noncurrent_bytes: number}} Bucket
- * @typedef {{node: string, rack: string, host: string, state: string}} Copy
+ * @typedef {{node: string, zone: string, rack: string, host: string, state: string}} Copy
  * @typedef {{size: number, modified_at: string, replicas: number, intact_copies: number, verified: boolean,
  *   blobs: {copies: Copy[]}[]}} ObjectLocation
  */
@@ -38,13 +38,13 @@ function describeLocation({ size, modified_at: modifiedAt, replicas, intact_copi
   if (blobs.length === 0) return [createNote(`${details}. It is empty, so only the index holds it.`)];
   const groups = Map.groupBy(blobs.flatMap(({ copies }) => copies), ({ node, state }) => `${state} ${node}`);
   const rows = [...groups.values()].map((copies) => {
-    const { node, rack, host, state } = copies[0];
-    return { state: state === "intact" ? "" : "down", cells: [node, rack || "–", host || "–", formatNumber(copies.length), state] };
+    const { node, zone, rack, host, state } = copies[0];
+    return { state: state === "intact" ? "" : "down", cells: [node, zone || "–", rack || "–", host || "–", formatNumber(copies.length), state] };
   });
   return [
     createElement("p", {}, createElement("strong", {}, `${intactCount} of ${replicas} copies are intact`)),
     createNote(`${details}. Checked at ${new Date().toLocaleTimeString()}, ${verified ? "byte for byte" : "without reading the bytes"}.`),
-    createElement("table", { class: "cards" }, ...createRows(["Node", "Rack", "Host", "Blobs", "Copy"], rows)),
+    createElement("table", { class: "cards" }, ...createRows(["Node", "Zone", "Rack", "Host", "Blobs", "Copy"], rows)),
   ];
 }
 

@@ -1,0 +1,35 @@
+# Labels and disk identities
+
+## Spellings of one rack counted as several
+
+**Symptom.** Three hosts had the racks `rack-1`, `rack-1 ` and `rack-1\r`. That rack held all copies of some objects, and the status was `SAFE`.
+
+**Cause.** Labels were compared as bytes.
+
+**Fix.** They are compared after folding case, accents, whitespace, punctuation, invisible characters and look-alikes, and the status names labels that were merged.
+Merging two real racks only makes placement stricter, so the folding errs on that side. It keeps `i` apart from `l`, because rows are often lettered.
+
+**Rejected.** Trimming or refusing a label at the start does not correct the stored ones, and cannot see that `Rack-1` repeats another node's label.
+
+**Tests.** `TestSpellingsOfALabelAreEqual` in `internal/cluster/ring`, and `TestSpellingsOfOneRackHoldOneCopy` in `internal/meta/controller`.
+
+## Exchanged mount points discarded intact copies
+
+**Symptom.** The disks of each host returned at each other's mount points, and 18 to 46% of the bytes were copied again.
+
+**Cause.** A disk that took another's name marked that one as replaced, which starts its repair.
+
+**Fix.** From format 5, a known disk that had another name only renames the other, which keeps its repair delay. With background work paused, the status then still stayed `DEGRADED`.
+Substitutes in empty partitions are confirmed at once, and only a rebalancing replaced them. Such a move copies nothing, so it no longer waits.
+
+**Tests.** `TestDisksThatReturnAtOtherMountPointsCopyNothing` and `TestEmptyPartitionsReturnToAZoneWhileBackgroundWorkIsPaused` in `internal/meta/controller`.
+
+## A refused node was invisible
+
+**Symptom.** A clone of a disk took over during the original's restart. The original was then refused, and the status showed nothing.
+
+**Cause.** The status listed only the nodes of the map.
+
+**Fix.** The leader records every heartbeat that it refuses, whatever the reason, and reports a refusal that outlasts the failure detection.
+
+**Test.** `TestRefusedNodeIsInTheStatusWhileItRuns` in `internal/meta/controller`.

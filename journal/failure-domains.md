@@ -1,0 +1,60 @@
+# Failure domains as one path
+
+## Problem
+
+There were no zones. With 12 labelled racks, the loss of four left 33 of 2,000 objects unreadable. Racks and hosts were hard-coded
+in the evidence, the planner, the choice of substitutes and the status, so a third level would have been written four times.
+
+## Design
+
+Each node has a path of four numbers: zone, rack, host and node. Every user loops over the levels. The planner limits the owners of
+a partition in one domain of each level, and the evidence counts the domains of the verified copies. Neither assumes that the limit
+is 1, so the same model can hold another replica count, or the slots of a stripe.
+
+The path is derived from the stored labels and never stored itself. No replicated rule reads it. That lets the comparison of labels
+change, and corrects the clusters that already have wrong labels.
+
+## Gaining zones
+
+The hard case is a cluster in which only some nodes have a zone.
+
+| Option | Why not |
+|---|---|
+| The nodes without a zone form one zone | The first labelled node is a second zone, and receives a copy of everything |
+| Zones count once most nodes have one | At that moment a zone may be half labelled, and its nodes receive twice their share |
+| Zones count while every node has one | One new node without the flag would end them, and merge the racks whose names repeat |
+| The same, and such a node is refused | A data node must be able to join with only its directory, the addresses and the secret |
+| **The same, and such a node joins without a share (chosen)** | |
+
+An operator who had used racks as zones changes `--rack` in the same restart. The new rack names repeat in each zone, so until the last
+restart they would have merged, and copies would have left their zones. A node therefore keeps its former rack for placement until zones are in effect.
+
+With 21 racks in three zones, 3,000 nodes move 27.36% of their bytes. That equals the share of the copies that had no zone of their own.
+
+A zone that a process states before format 5 is not stored. The leader registers it again after the upgrade, without a new incarnation.
+
+## What the planner got wrong at 3,000 nodes
+
+The figures are from one run each, with 65,536 partitions, on a loaded machine.
+
+| Case | Before | Change | After |
+|---|---|---|---|
+| Zones of 2:1, all plans of one test | 200 s | Vacancies move to the zone that lacks them before any chain is searched, and a search tries each rack once | 7 s |
+| A zone returns when half of its repairs have started | 16,216 vnodes went to other nodes than before | A conflict removes the unfinished copy, and a vacancy goes to a former owner | 0 |
+| Zones of 3:1:1:1, 750 nodes, growth by 10% | A node stayed 2.2% below its share | Moves within a zone are tried first, and moves between zones separately | Below 2% |
+
+In the first case the large zone needs two owners in every partition, and random filling gives it fewer. Each missing vnode then cost one search over all members.
+
+In the third case we first blamed only the vnodes that had left the large zone, and kept moves within their zone. That gave 2.1%. The search for a donor also
+ended after 32 members of the same zone that could not help, before it reached another zone.
+
+## Repair of a lost zone
+
+Three zones that are over two thirds full cannot hold a lost zone's copies. The repair would fill every disk, and stop all uploads for the sake of a
+third copy. Not repairing a zone at all, as Ceph does by default for a rack, would leave two copies for days even with room to spare. So the repair runs, and leaves a
+tenth of each disk free unless a partition has one copy left.
+
+## Maintenance
+
+A maintenance only keeps a node from becoming dead. When a partition is down to one copy, the leader declares one of its absent nodes dead, if possible one
+that is not in maintenance. Declaring the node in maintenance dead was the first idea: one failed disk shares partitions with 65 disks of the stopped zone, and all 65 would have been copied.
