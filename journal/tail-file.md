@@ -55,3 +55,23 @@ with every replaced disk.
 
 A blob's key is fetched from the index when a disk lacks it. For a frame that would deadlock, since the index answers only when the frame
 is stored. The key therefore travels with each append.
+
+## On a hard disk
+
+`PHOTOS=300 scripts/bench-hard-disks.sh --rate 300`, six disks, 20 s, on a loaded shared machine. The ranges are of alternating runs, in ms.
+
+| The append | Runs | GET p99 | PUT p50 | DELETE p50 | DELETE p99 | Disks busy |
+|---|--:|--:|--:|--:|--:|--:|
+| Release 0.4.0, whose witness waits in the queue | 8 | 36 to 39 | 145 to 157 | 28 to 35 | 60 to 158 | 73 to 77% |
+| Waits in the queue like any commit | 7 | 38 to 42 | 154 to 167 | 28 to 36 | 61 to 110 | 78 to 79% |
+| Goes to the device at once | 7 | 43 to 52 | 147 to 167 | 26 to 33 | 54 to 98 | 78 to 80% |
+| At once unless a read waits | 3 | 41 to 44 | 157 to 163 | 27 to 32 | 53 to 123 | 79 to 80% |
+| **First among the waiting writes** | 3 | 38 to 42 | 154 to 168 | 28 to 34 | 69 to 108 | 79% |
+| `LOG_SIZE_MIB=256`, on an emulated SSD | 4 | 33 to 35 | 100 to 102 | 4 to 5 | 11 to 127 | 61 to 62% |
+
+I expected the queue to be the cost, and first sent the append past it. That was wrong. Only one commit of photos waits at a time, so the append
+waited for the write that was already in the device, and still does. Passing the reads gained no PUT latency, and took the GETs to their limit of
+50 ms. The cost is the seek and the flush themselves, which only the SSD removes.
+
+A trace shows 8.9 writes a second to the file system's journal on each disk, against 9.2 in release 0.4.0, so an append adds none. It shows 22.4 small
+writes a second against 18.9, which is the difference in the disks' load. One of them is the progress file, which the witness used to share.

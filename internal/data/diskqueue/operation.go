@@ -1,6 +1,9 @@
 package diskqueue
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Class is the purpose of an operation. A lower value has the higher priority.
 type Class uint8
@@ -55,8 +58,8 @@ type Operation struct {
 	Class Class
 	Kind  Kind
 	Bytes int64
-	// IsImmediate passes the operation to the device without a wait. Its sender runs one at a time.
-	IsImmediate bool
+	// IsFirstOfClass makes the operation overtake those of its class that wait. Its sender runs one at a time.
+	IsFirstOfClass bool
 	// Timeout, MaxQueueTime and Caller are optional, and apply to ClientRead only. Timeout is the time
 	// for which the caller waits, and MaxQueueTime the wait from which it prefers another replica.
 	Timeout, MaxQueueTime time.Duration
@@ -82,8 +85,12 @@ func (l *operationList) getFirst() *Operation {
 	return l.operations[0]
 }
 
-func (l *operationList) pushLast(operation *Operation) {
-	l.operations, l.cost = append(l.operations, operation), l.cost+operation.cost
+func (l *operationList) push(operation *Operation) {
+	index := len(l.operations)
+	if operation.IsFirstOfClass {
+		index = 0
+	}
+	l.operations, l.cost = slices.Insert(l.operations, index, operation), l.cost+operation.cost
 }
 
 func (l *operationList) popFirst() *Operation {

@@ -145,12 +145,12 @@ func (q *Queue) NewJob(class Class) *Job {
 	return job
 }
 
-// NewImmediateJob returns a job of the class Commit whose operations overtake all that wait. It is for the recovery
-// log, on which every write of the cluster waits.
-func (q *Queue) NewImmediateJob() *Job {
+// NewLogJob returns a job of the class Commit whose operations overtake the waiting writes, but not the reads. It is
+// for the recovery log, on which every write of the cluster waits. journal/tail-file.md has the measurements.
+func (q *Queue) NewLogJob() *Job {
 	job := q.NewJob(Commit)
 	if job != nil {
-		job.operation.IsImmediate = true
+		job.operation.IsFirstOfClass = true
 	}
 	return job
 }

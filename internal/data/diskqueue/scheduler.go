@@ -137,10 +137,8 @@ func (s *Scheduler) SubmitOperation(now time.Duration, operation *Operation) {
 	operation.cost, operation.submittedAt = s.EstimateCost(operation.Kind, operation.Bytes), now
 	if err := s.checkAdmission(now, operation); err != nil {
 		operation.OnDispatch(err)
-	} else if operation.IsImmediate {
-		s.startOperation(now, operation)
 	} else {
-		s.waiting[operation.Class].pushLast(operation)
+		s.waiting[operation.Class].push(operation)
 	}
 	s.dispatchOperations(now)
 }

@@ -215,7 +215,7 @@ func replaceFile(options Options, name string, write func(path string) error) er
 
 // writePages is one write and one flush. Only a lack of space leaves the file usable.
 func (t *Tail) writePages(data []byte, pages extent) error {
-	job := t.options.Queue.NewImmediateJob()
+	job := t.options.Queue.NewLogJob()
 	defer job.Finish()
 	job.BeginOperation(diskqueue.Sync, int64(len(data)))
 	_, err := t.files.writer.WriteAt(data, pages.getOffset())

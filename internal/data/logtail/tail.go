@@ -243,7 +243,7 @@ func (t *Tail) Read(request *wire.ReadTailRequest) (*wire.TailPage, error) {
 		return nil, t.failure
 	}
 	page, pageBytes := &wire.TailPage{}, 0
-	job := t.options.Queue.NewImmediateJob()
+	job := t.options.Queue.NewLogJob()
 	defer job.Finish()
 	job.BeginOperation(diskqueue.Other, maxPageBytes)
 	for _, ref := range t.live {
