@@ -1,5 +1,7 @@
 # Copying salvaged uploads back
 
+The copy back that this file describes was deleted for [an exact restore](exact-restore.md).
+
 ## Problem
 
 The manual said `rclone copy --ignore-existing`. That skipped a photo that had been blurred after the backup, so the original with the face stayed.

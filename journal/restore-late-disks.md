@@ -1,5 +1,7 @@
 # Disks that return after a restore
 
+The copy back was deleted for [an exact restore](exact-restore.md).
+
 ## Problem
 
 Store 2,000 objects on six disks, lose the index, and adopt three of the disks. Salvage finds 1,854 objects, and `collection on` is accepted.

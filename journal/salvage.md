@@ -1,5 +1,7 @@
 # Salvage
 
+The copy back was deleted for [an exact restore](exact-restore.md).
+
 ## Problem
 
 With release 0.1.0: take a backup, upload 20 photos, restore, and run `collection on`. It succeeds, and each disk goes from 20 blobs to 0.
