@@ -16,8 +16,8 @@ import (
 	"photostore/internal/ops/salvage"
 )
 
-const openInstructions = "Next, copy the uploads that you need from the salvaged buckets, and repeat the revocations\n" +
-	"of access keys, the deletes and the changes to ACLs and buckets that the restored index lacks.\n" +
+const openInstructions = "Next, copy the uploads that you need from the salvaged buckets, and repeat the\n" +
+	"revocations of access keys, the deletes and the changes to ACLs and buckets that the restored index lacks.\n" +
 	"`photostore open --key ID` admits your own key for that. Then let all clients in with `photostore open`."
 
 type finishRestoreCommand struct {

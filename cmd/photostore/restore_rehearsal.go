@@ -45,7 +45,8 @@ func (c *restoreCommand) rehearseRestore(
 		OnProgress: func(description string) { printProgress("%s", description) },
 	}
 	var report rehearsalReport
-	err = source.UseIndex(ctx, index.Config{Directory: scratchDirectory}, func(rebuilt *index.Index, _ bool) (err error) {
+	config := index.Config{Directory: scratchDirectory}
+	err = source.UseIndex(ctx, config, func(rebuilt *index.Index, _ bool) (err error) {
 		report.LogIndex = rebuilt.GetPosition().Index
 		report.Checksum, err = rebuilt.ComputeRowChecksum(ctx)
 		return err

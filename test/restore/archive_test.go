@@ -51,7 +51,8 @@ func (c *archivedCluster) startFollower() {
 }
 
 func (c *archivedCluster) restoreArchive(arguments ...string) string {
-	return c.Run(append([]string{"restore", "--accept-loss", c.directory, "--recovery-key", c.recoveryKey}, arguments...)...)
+	command := []string{"restore", "--accept-loss", c.directory, "--recovery-key", c.recoveryKey}
+	return c.Run(append(command, arguments...)...)
 }
 
 func (c *archivedCluster) listKeys(prefix string) map[string]bool {

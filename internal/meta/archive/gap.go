@@ -44,7 +44,8 @@ func (f *follower) fillGap(ctx context.Context, writer *logWriter) error {
 		for entries := range run.SplitEntries(maxPageBytes) {
 			last := entries[len(entries)-1].ID
 			page := changelog.Page{
-				Entries: entries, End: model.Witness{Group: writer.Group, Term: last.Term, Index: model.LogIndex(last.Index)},
+				Entries: entries,
+				End:     model.Witness{Group: writer.Group, Term: last.Term, Index: model.LogIndex(last.Index)},
 			}
 			// The page is dated as if it had arrived in time, since `check-erased` judges it by that date.
 			receivedAt := writer.UpdatedAt

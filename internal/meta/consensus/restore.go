@@ -107,7 +107,8 @@ func (n *Node) checkRestoreTargets(ctx context.Context, request *wire.RestoreReq
 // leader if it has one.
 func findWorkingGroup(reports []wire.MemberReport) (working *wire.MemberReport) {
 	for _, report := range reports {
-		voters := slices.DeleteFunc(slices.Clone(report.Members), func(member model.Member) bool { return member.IsLearner })
+		voters := slices.DeleteFunc(slices.Clone(report.Members),
+			func(member model.Member) bool { return member.IsLearner })
 		able := slices.DeleteFunc(slices.Clone(reports),
 			func(other wire.MemberReport) bool { return other.Group != report.Group || !other.CanVote() })
 		if report.CanVote() && (report.IsLeader || (working == nil && 2*len(able) > len(voters))) {
@@ -149,7 +150,8 @@ func (n *Node) discardStates(ctx context.Context, addresses []string) error {
 		return err
 	}
 	if working := findWorkingGroup(reports); working != nil {
-		return model.Errorf(model.CodeInvalidRequest, "the group of metadata node %s has regained a majority", working.Name)
+		return model.Errorf(model.CodeInvalidRequest,
+			"the group of metadata node %s has regained a majority", working.Name)
 	}
 	stateful := slices.DeleteFunc(slices.Clone(reports), func(report wire.MemberReport) bool { return report.Group == 0 })
 	for _, report := range slices.Concat(stateful, reports) {

@@ -114,7 +114,8 @@ func callDisk[Request, Response any](
 func (r *Reader) searchDisks(ctx context.Context, blobs []model.BlobRef) iter.Seq2[Disk, []int] {
 	return askDisks(ctx, r.Disks, func(ctx context.Context, disk Disk) (positions []int, _ error) {
 		for next := 0; next < len(blobs); {
-			request := &wire.CheckCopiesRequest{DiskID: disk.ID, Blobs: blobs[next:min(len(blobs), next+wire.MaxAuditCount)]}
+			end := min(len(blobs), next+wire.MaxAuditCount)
+			request := &wire.CheckCopiesRequest{DiskID: disk.ID, Blobs: blobs[next:end]}
 			response, err := callDisk(ctx, r, wire.MethodCheckCopies, disk, request)
 			if err != nil {
 				return nil, err
@@ -151,7 +152,8 @@ func (r *Reader) locateBlobs(ctx context.Context, list recoverylog.BlobList) ([]
 			return located, nil
 		}
 	}
-	return nil, errors.Join(ctx.Err(), fmt.Errorf("%w: none of the %d data nodes that were found has %d of its %d blobs",
+	return nil, errors.Join(ctx.Err(), fmt.Errorf(
+		"%w: none of the %d data nodes that were found has %d of its %d blobs",
 		ErrGap, len(r.Disks), missingCount, len(list.Blobs)))
 }
 
@@ -167,7 +169,9 @@ func (r *Reader) readBlob(ctx context.Context, blob storedBlob, maxLength int) (
 	readCopy := func(disk Disk) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		request := &wire.GetBlobRequest{DiskID: disk.ID, ID: blob.ref.ID, CRC: blob.ref.CRC, Length: uint32(span.Length)}
+		request := &wire.GetBlobRequest{
+			DiskID: disk.ID, ID: blob.ref.ID, CRC: blob.ref.CRC, Length: uint32(span.Length),
+		}
 		_, payload, err := wire.MethodGetBlob.WithLane(rpc.LaneBulk).
 			CallWithPayload(ctx, r.Transport, disk.Address, request, nil)
 		if err != nil {

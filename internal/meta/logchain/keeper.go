@@ -62,7 +62,8 @@ type Keeper struct {
 // NewKeeper requires that every applied entry is stored.
 func NewKeeper(config KeeperConfig) *Keeper {
 	k := &Keeper{
-		KeeperConfig: config, warnings: rate.Sometimes{Interval: warningInterval}, segmentWakeups: make(chan struct{}, 1),
+		KeeperConfig: config, warnings: rate.Sometimes{Interval: warningInterval},
+		segmentWakeups: make(chan struct{}, 1),
 	}
 	if chain := k.Index.GetRecoveryChain(); !chain.HasGarbage {
 		k.confirmedFrom.Store(chain.RecoverableFrom)
@@ -85,7 +86,9 @@ func (k *Keeper) repeatStep(ctx context.Context, kind string, wakeups chan struc
 			return tickInterval
 		}
 		if err := step(ctx); err != nil && ctx.Err() == nil {
-			k.warnings.Do(func() { k.Logger.Warn("cannot store a "+kind+" of the recovery log; retrying", "error", err) })
+			k.warnings.Do(func() {
+				k.Logger.Warn("cannot store a "+kind+" of the recovery log; retrying", "error", err)
+			})
 			return backoff.Advance(tickInterval, maxRetryDelay)
 		}
 		backoff.Reset()

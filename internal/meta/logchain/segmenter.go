@@ -164,7 +164,8 @@ func (s *segmenter) readEntries(ctx context.Context, start model.EntryID, end mo
 		s.missingSince = time.Now()
 		s.lacksEntries.Store(true)
 	}
-	isLost := errors.Is(err, ErrGap) && (time.Since(s.missingSince) > gapTimeout || s.Index.GetRecoveryChain().Linked.ID == 0)
+	isLost := errors.Is(err, ErrGap) &&
+		(time.Since(s.missingSince) > gapTimeout || s.Index.GetRecoveryChain().Linked.ID == 0)
 	if isLost {
 		s.Logger.Warn("the recovery log begins again from a new checkpoint", "cause", err)
 		return Run{}, cmp.Or(s.restartLog(ctx), err)
@@ -223,7 +224,9 @@ func (s *segmenter) releaseGarbage(ctx context.Context) error {
 		if !hasGarbage {
 			// The frame of the last release is stored, and names the newest segment.
 			s.confirmedFrom.Store(chain.RecoverableFrom)
-		} else if err := s.commitStep(ctx, indexcmd.RecoveryLogStep{ReleaseGarbage: chain.Newest.Last.Index}); err != nil {
+			continue
+		}
+		if err := s.commitStep(ctx, indexcmd.RecoveryLogStep{ReleaseGarbage: chain.Newest.Last.Index}); err != nil {
 			return err
 		}
 	}

@@ -129,7 +129,7 @@ func (r *rebuild) findEnd(ctx context.Context) error {
 		defer cancel()
 		end, err := find(ctx)
 		if err != nil {
-			return nil, fmt.Errorf("%w: %v", ErrUnknownEnd, err)
+			return nil, fmt.Errorf("%w: %s", ErrUnknownEnd, err.Error())
 		}
 		return end, nil
 	}

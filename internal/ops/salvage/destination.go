@@ -64,7 +64,8 @@ func collectUploadIDs(versions []*model.Object) map[string]bool {
 	ids := map[string]bool{}
 	for _, version := range versions {
 		headers := version.Attributes.Headers
-		if index := slices.IndexFunc(headers, func(header model.Pair) bool { return header.Name == idHeader }); index >= 0 {
+		index := slices.IndexFunc(headers, func(header model.Pair) bool { return header.Name == idHeader })
+		if index >= 0 {
 			ids[headers[index].Value] = true
 		}
 	}

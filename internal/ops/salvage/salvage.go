@@ -208,7 +208,8 @@ func (s *salvager) writeUpload(ctx context.Context, found *upload, bucketName, k
 	if err != nil {
 		return err
 	}
-	return s.WriteVersion(ctx, bucket, found.buildVersion(key), &contentReader{ctx: ctx, salvager: s, pieces: found.pieces})
+	content := &contentReader{ctx: ctx, salvager: s, pieces: found.pieces}
+	return s.WriteVersion(ctx, bucket, found.buildVersion(key), content)
 }
 
 // recordFailure counts an unsalvaged upload. cause is nil if no attempt was made.

@@ -8,8 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"photostore/internal/cluster/model"
 )
 
 func TestImportHasTheFilesOfTheExport(t *testing.T) {
@@ -19,7 +17,7 @@ func TestImportHasTheFilesOfTheExport(t *testing.T) {
 	require.NoError(t, err)
 	require.Error(t, Import(disk, bytes.NewReader(stream.Bytes()[:maxChunkBytes]), "staged"))
 	require.NoError(t, Import(disk, &stream, "staged"))
-	for name, expected := range buildFiles(model.LogIndex(position.Index)) {
+	for name, expected := range buildFiles(position.Index) {
 		file, err := disk.Open(disk.PathJoin("staged", name))
 		require.NoError(t, err)
 		content, err := io.ReadAll(file)
