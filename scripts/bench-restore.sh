@@ -4,7 +4,7 @@
 #
 # Usage: scripts/bench-restore.sh [OBJECT_COUNT [UPLOAD_SECONDS]]
 #
-# 100 million objects need about 80 GB of disk. bench-functions.sh lists the environment variables.
+# Each million objects needs about 1.3 GB of disk. bench-functions.sh lists the environment variables.
 set -euo pipefail
 source "$(dirname "$0")/bench-functions.sh"
 object_count=${1:-10000000} upload_seconds=${2:-10}

@@ -76,8 +76,10 @@ func (a *audit) scanRange(ctx context.Context, partitions partitionRange, suspec
 	addPage := func(node model.NodeID, page []model.BlobRef) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		a.report.Copies += int64(len(page))
 		for _, ref := range page {
+			if !ref.ID.IsOfRecoveryLog() {
+				a.report.Copies++
+			}
 			_, isIndexed := rows[ref.ID]
 			if a.isDue(ref.ID, isIndexed, placementMap.LocateBlob(ref.ID).IsHolder(node), state.Floor) {
 				if suspects[ref.ID] == nil {

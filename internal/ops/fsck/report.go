@@ -44,7 +44,7 @@ type Report struct {
 	// Corrupt counts the copies of objects' blobs that fail their checksum.
 	Corrupt int64 `json:"corrupt"`
 
-	// Copies counts the blobs on all disks.
+	// Copies counts the blobs on all disks, except those of the recovery log.
 	Copies int64 `json:"copies"`
 	// Pending counts the copies that belong to no object and are not due for collection: those of
 	// unfinished uploads, and of deletes, overwrites and failed writes within the grace period. Under
