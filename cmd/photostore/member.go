@@ -23,9 +23,7 @@ type memberCommand struct {
 	Remove   memberRemoveCommand   `cmd:"" help:"Remove a member, running or dead."`
 	Transfer memberTransferCommand `cmd:"" help:"Make a member the leader."`
 	Verify   memberVerifyCommand   `cmd:"" help:"Compare the members' copies of the index. Exit status 1 if they differ."`
-	History  memberHistoryCommand  `cmd:"" help:"Compare the members' logs. It needs no leader."`
-	Confirm  memberConfirmCommand  `cmd:"" help:"Let a restarted group serve without the data nodes that it waits for."`
-	Resolve  memberResolveCommand  `cmd:"" help:"Restart a fenced group from one member's index, and discard the others."`
+	Confirm  memberConfirmCommand  `cmd:"" help:"Continue without the log nodes for which the group waits."`
 }
 
 // memberAction does the work of a member command. members is the list before it.

@@ -2,11 +2,50 @@ package main
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
+	"time"
 
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 )
+
+// reportTimeout bounds the wait for one member's report.
+const reportTimeout = 2 * time.Second
+
+// memberState is what a metadata node says about itself. State is "down", "empty", "superseded", "fenced", "leader"
+// or "up".
+type memberState struct{ Name, Address, State string }
+
+// requestMemberStates asks the nodes at addresses, and every member that one of them names. It needs no leader.
+func requestMemberStates(ctx context.Context, transport *rpc.Client, addresses []string) (states []memberState) {
+	reports := probeMembers(ctx, transport, addresses)
+	for _, address := range slices.Sorted(maps.Keys(reports)) {
+		state := memberState{Address: address, State: "down"}
+		if report := reports[address]; report != nil {
+			state = memberState{Name: report.Name, Address: report.Address, State: formatReportState(report)}
+		}
+		if !slices.ContainsFunc(states, func(other memberState) bool { return other.Address == state.Address }) {
+			states = append(states, state)
+		}
+	}
+	return states
+}
+
+func formatReportState(report *wire.MemberReport) string {
+	switch {
+	case report.Group == 0:
+		return "empty"
+	case report.Fence.IsSuperseded:
+		return "superseded"
+	case report.Fence.IsSet():
+		return "fenced"
+	case report.IsLeader:
+		return "leader"
+	}
+	return "up"
+}
 
 // probeMembers returns the report of each address that answers, and of each member that a report names.
 // The probes are concurrent, so hung members cost one reportTimeout together.

@@ -44,7 +44,7 @@ func (f *clusterFlags) checkSecret(client *metaclient.Client) error {
 }
 
 // markCorruptMembers sets the state of the members that run, but give no report because they cannot open their files.
-func markCorruptMembers(ctx context.Context, client *metaclient.Client, members []memberHistory) {
+func markCorruptMembers(ctx context.Context, client *metaclient.Client, members []memberState) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var probes sync.WaitGroup
@@ -67,7 +67,7 @@ func markCorruptMembers(ctx context.Context, client *metaclient.Client, members 
 func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Client, cause error) *statusapi.Status {
 	status := &statusapi.Status{Safety: statusapi.SafetyUnknown}
 	namesByState := map[string][]string{}
-	members := requestHistories(ctx, client.GetTransport(), f.Meta)
+	members := requestMemberStates(ctx, client.GetTransport(), f.Meta)
 	markCorruptMembers(ctx, client, members)
 	for _, member := range members {
 		name := cmp.Or(member.Name, member.Address)
@@ -102,7 +102,7 @@ func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Cl
 		mayServeReads = 2*len(namesByState["up"]) > len(status.MetaNodes)
 	}
 	addAdvice("fenced", "have stopped because their history has forked or was rolled back",
-		"erase nothing, and compare the histories", "photostore member history")
+		"start them on their newer disks, or rebuild the index from the data nodes", "photostore restore")
 	addAdvice("corrupt", "run with a corrupt index, and wait for a majority of intact members",
 		"erase nothing; if there can be no such majority, restore the index", "photostore restore --help")
 	addAdvice("down", "do not answer", downRemedy, "")

@@ -69,7 +69,7 @@ func (f *lineageFlags) reportNewLineage(ctx context.Context) error {
 	for _, point := range chain[:len(chain)-1] {
 		completeUntil = cmp.Or(completeUntil, point.ForkTime, point.Time)
 	}
-	completeUntil = cmp.Or(completeUntil, chain[len(chain)-1].Time) // `member resolve` prints its own ForkTime.
+	completeUntil = cmp.Or(completeUntil, chain[len(chain)-1].Time)
 	fmt.Printf("\nThe index has its state of %s. Garbage collection is off, and the cluster is %s to clients.\n",
 		formatTime(time.UnixMilli(completeUntil)), selectText(f.Open, "open", "closed"))
 	fmt.Println("Next, make sure that every data node is running, and run `photostore finish-restore`.")

@@ -56,7 +56,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has stopped serving, because its log lacks a committed entry."
-          remedy: Run "photostore member history", and see docs/recovery.md.
+          remedy: Start it on its newer disk, or run "photostore restore". See docs/recovery.md.
       - alert: PhotostoreIndexCorrupt
         expr: photostore_raft_state_corrupt == 1
         labels: {severity: critical}

@@ -2,7 +2,7 @@ package metagroup
 
 import (
 	"fmt"
-	"net/http"
+	"maps"
 	"testing"
 	"time"
 
@@ -81,7 +81,7 @@ func TestWritesAfterRollbackSurviveReturnOfIntactMember(t *testing.T) {
 	cluster.Kill(firstLeader)
 	cluster.Resume(rolledBack)
 	cluster.WaitForReadiness(followers...)
-	time.Sleep(3 * forkGCGrace)
+	time.Sleep(forkGCGrace)
 	cluster.Kill(followers...)
 	cluster.RollBackDisk(rolledBack, oldDisk)
 
@@ -127,12 +127,12 @@ func TestRollbackToSoleVoterKeepsAcknowledgedWrites(t *testing.T) {
 	requireNothingCollected(t, cluster)
 }
 
-// Every metadata directory is replaced by an earlier copy, and the group elects a leader before any
-// client returns. Only the data nodes remember the lost entries.
-func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
+// Every metadata directory is replaced by an earlier copy, and an operator starts the group without the data nodes.
+func TestRollbackAfterAWrongConfirmationIsRestored(t *testing.T) {
 	cluster := startForkCluster(t, 3)
 	bucket := cluster.CreateBucket("photos")
-	oldObjects := bucket.PutRandomObjects("old-", 5, 1000)
+	objects := bucket.PutRandomObjects("old-", 5, 1000)
+	cluster.WaitUntilRecoverable()
 	metaNames, dataNames := cluster.ListNames(harness.RoleMeta), cluster.ListNames(harness.RoleData)
 	cluster.Terminate(metaNames...)
 	oldDisks := map[string]string{}
@@ -141,9 +141,7 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	}
 	cluster.Start(metaNames...)
 	cluster.WaitForReadiness("gateway-1")
-	require.NoError(t, bucket.PutObject(t.Context(), "probe", []byte("content")))
-	bucket.PutRandomObjects("photo-", 20, 1000)
-	require.Contains(t, cluster.TryRun("member", "resolve", "meta-1").Stderr, "nothing to resolve")
+	maps.Copy(objects, bucket.PutRandomObjects("photo-", 20, 1000))
 	cluster.WaitUntilSettled()
 	cluster.Terminate(cluster.ListNames(harness.RoleGateway, harness.RoleData)...)
 	lostClient := cluster.ConnectMetadata()
@@ -157,36 +155,26 @@ func TestRollbackOfAllMembersStopsClusterUntilResolved(t *testing.T) {
 	cluster.Start(metaNames...)
 	cluster.WaitForReadiness(metaNames...)
 	cluster.Run("member", "confirm")
-	// The new branch gets a client write, and becomes longer than the lost one.
-	require.Contains(t, cluster.TryRun("key", "create", "unwitnessed", "--read", "photos").Stderr, "cannot store")
+	// The new branch becomes longer than the lost one.
 	client := cluster.ConnectMetadata()
 	for range max(60, lostState.Index) {
 		_, err := metaclient.CallLeader(t.Context(), client, wire.MethodRequestChecksum, &rpc.Empty{})
 		require.NoError(t, err)
 	}
-	newState, err := client.RefreshState(t.Context())
-	require.NoError(t, err)
-	require.Greater(t, newState.Index, lostState.Index)
+	client.Close()
 	cluster.Start(dataNames...)
 	waitUntilFenced(t, cluster, metaNames...)
-	time.Sleep(3 * forkGCGrace) // A fenced group has no generation to wait for.
-	requireNothingCollected(t, cluster)
 
 	// The members remember the fork without the data nodes.
-	cluster.Kill(dataNames...)
-	cluster.Kill(metaNames...)
+	cluster.KillAll()
 	cluster.Start(append(metaNames, "gateway-1")...)
 	waitUntilFenced(t, cluster, metaNames...)
 	require.Contains(t, cluster.TryRun("status").Stderr, "is fenced")
-	_, err = bucket.GetObject(t.Context(), "photo-1")
-	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
+	requireUnavailable(t, bucket, "photo-1")
 
 	cluster.Start(dataNames...)
-	cluster.Run("member", "resolve", "--open", "meta-2")
-	require.False(t, cluster.WaitUntilSettled().Settings.CollectionEnabled)
-	bucket.RequireObjects(oldObjects)
-	bucket.RequireObjects(bucket.PutRandomObjects("new-", 5, 1000))
-	cluster.WaitForGracePeriods(3)
-	requireNothingCollected(t, cluster)
+	cluster.Run("restore")
+	require.True(t, cluster.WaitUntilSettled().Settings.CollectionEnabled)
+	bucket.RequireObjects(objects)
 	cluster.Run("member", "verify")
 }

@@ -215,7 +215,7 @@ func TestStatusNamesARolledBackIndex(t *testing.T) {
 	harness.WaitUntil(t, func() error {
 		output := cluster.TryRun("status").Stdout
 		if !strings.Contains(output, "was rolled back: meta-1") ||
-			!strings.Contains(output, "photostore member history") {
+			!strings.Contains(output, "photostore restore") {
 			return fmt.Errorf("the status is %q", output)
 		}
 		return nil

@@ -16,7 +16,6 @@ import (
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus/replica"
 	"photostore/internal/meta/index"
-	"photostore/internal/meta/metanode"
 )
 
 const (
@@ -113,7 +112,7 @@ func (s *simulation) startMetaNode(node *metaNode) {
 	m.storage, err = replica.OpenStorage(node.disk, "raft", observedIndex{m.index, m}, logger)
 	requireSuccess(err, "open the log of "+node.name)
 	m.core = replica.NewCore(replica.Config{
-		Name: node.name, Address: node.name, Random: s.random, Logger: logger, IsDisposable: metanode.IsDisposable,
+		Name: node.name, Address: node.name, Random: s.random, Logger: logger,
 	}, m.storage)
 	m.afterStep, node.running = m.dispatchOutput, m
 	m.repeatEvery(replica.TickInterval, func() {

@@ -92,17 +92,17 @@ func (h History) Contradicts(entry EntryID) bool {
 	return !h.Contains(entry)
 }
 
-// FindConflict returns an entry of other that no log can hold together with h, if there is one.
+// FindConflict returns the first entry of other that no log can hold together with h, if there is one.
 func (h History) FindConflict(other History) (entry EntryID, isFound bool) {
 	// Both terms are constant between these indexes, so a difference shows at one of them.
 	for _, boundary := range slices.Concat(other.TermStarts, h.TermStarts, []EntryID{other.GetLastEntry()}) {
 		term, isKnown := other.FindTerm(boundary.Index)
-		entry = EntryID{Term: term, Index: boundary.Index}
-		if isKnown && h.Contradicts(entry) {
-			return entry, true
+		candidate := EntryID{Term: term, Index: boundary.Index}
+		if isKnown && h.Contradicts(candidate) && (!isFound || candidate.Index < entry.Index) {
+			entry, isFound = candidate, true
 		}
 	}
-	return EntryID{}, false
+	return entry, isFound
 }
 
 // Fence records why a metadata node has stopped serving (invariant I10): it was shown a committed

@@ -46,13 +46,8 @@ var (
 	MethodTransferLeadership = rpc.Method[string, rpc.Empty]{Name: "raft.member.transfer"}
 	// MethodRequestChecksum returns the index at which every member computes its state checksum.
 	MethodRequestChecksum = rpc.Method[rpc.Empty, model.LogIndex]{Name: "raft.checksum"}
-	// MethodCheckResolution fails unless the receiver's state is intact and MethodResolveFork can use it.
-	MethodCheckResolution = rpc.Method[rpc.Empty, rpc.Empty]{Name: "raft.resolve.check"}
 	// MethodDiscardState makes a member without a leader an empty node.
 	MethodDiscardState = rpc.Method[rpc.Empty, rpc.Empty]{Name: "raft.discard"}
-	// MethodResolveFork creates a group with a new lineage from the receiver's own state. It takes
-	// the addresses of the other members, which are empty.
-	MethodResolveFork = rpc.Method[[]string, rpc.Empty]{Name: "raft.resolve"}
 )
 
 // RaftMessage is a Raft message and the address at which its sender takes the response.
@@ -109,8 +104,8 @@ type MemberReport struct {
 
 	// History is the newest part of the node's committed log. It is empty in a report of release 0.1.0.
 	History model.History `cbor:"18,keyasint,omitzero"`
-	// LastWrite is the newest entry in the node's log that a client may have been told of. It is
-	// set only while the node is fenced, or knows of a member whose history conflicts with its own.
+	// LastWrite repeats LastEntry while the node is fenced or knows of a fork. A member of release 0.4.0 then fences
+	// itself.
 	LastWrite model.EntryID `cbor:"19,keyasint,omitzero"`
 	Fence     model.Fence   `cbor:"20,keyasint,omitzero"`
 	// IsCorrupt is set if a file of the node's index has failed a verification.
@@ -133,6 +128,8 @@ type MemberReport struct {
 	// Cluster and Lineage are those of the node's index. They are zero if Group is, and before release 0.4.0.
 	Cluster model.ClusterID `cbor:"151,keyasint,omitempty"`
 	Lineage model.Lineage   `cbor:"152,keyasint,omitempty"`
+	// IsProven is set if the node leads, and the recovery log has stored an entry of its term.
+	IsProven bool `cbor:"500,keyasint,omitempty"`
 	// IsRestored means that an exact restore has created the group.
 	IsRestored bool `cbor:"540,keyasint,omitempty"`
 	// IsClosed means that this index is closed and admits no access key.

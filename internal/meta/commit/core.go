@@ -32,6 +32,7 @@ type Member interface {
 	CheckWitness(model.Witness) error
 	Read(done func(error))
 	Fence(model.Fence)
+	SetTrust(term uint64, trust replica.Trust)
 	// ProposeInOrder calls buildData with the current term, in the order of the log and never concurrently.
 	// Every earlier proposal in the log had reached this member by logGrewAt.
 	ProposeInOrder(buildData func(term uint64, logGrewAt time.Time) []byte, done replica.ProposalCallback)
@@ -48,6 +49,7 @@ type Storage interface {
 type Index interface {
 	GetState() indexquery.State
 	GetMap() *ring.Map
+	GetSettings() model.Settings
 	GetLogNodes() (*indexcmd.LogNodes, model.LogIndex)
 	GetNewestSegment(previous model.LogIndex) recoverylog.SegmentRef
 	ListDataKeys() []model.DataKey
@@ -193,6 +195,7 @@ func (c *Core) publishSummary() {
 			next.writableTerm = l.term
 		}
 		l.pushProgress(next.problem)
+		l.reportTrust()
 	} else if c.memory.problemTerm == c.status.Term {
 		next.problem = c.memory.problem
 	}

@@ -9,6 +9,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/consensus/replica"
 )
 
 const (
@@ -39,6 +40,8 @@ type leadership struct {
 	// writer is nil without an epoch.
 	writer *frameWriter
 	sender *sender
+	// trust is what the Member was told last.
+	trust replica.Trust
 	// highestEpoch is the highest one that a probe has found.
 	highestEpoch recoverylog.Epoch
 }
@@ -218,6 +221,22 @@ func (c *Core) informElections() {
 	if end := c.electionSearch.GetEnd(); end != nil && end.Lineage == c.config.Index.GetState().Lineage {
 		witness := c.buildWitness(end.Last)
 		c.runAfterUnlock(func() { _ = c.config.Member.CheckWitness(witness) }) // Only its effect on the votes matters.
+	}
+}
+
+// reportTrust tells the Member what to do about another member on a different branch of the log.
+func (l *leadership) reportTrust() {
+	c, trust := l.core, replica.TrustNone
+	switch {
+	case !l.progress.IsConfirmed:
+	case len(c.getLogNodes().Current.Nodes) == 0 || c.config.Index.GetSettings().PossibleLossAt != 0:
+		trust = replica.TrustAssumed
+	case l.progress.Stored.Term == l.term:
+		trust = replica.TrustProven
+	}
+	if trust != l.trust {
+		l.trust = trust
+		c.runAfterUnlock(func() { c.config.Member.SetTrust(l.term, trust) })
 	}
 }
 

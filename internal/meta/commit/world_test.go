@@ -197,6 +197,8 @@ func (m *member) GetCreatedGroup() uint64             { return 0 }
 func (m *member) CheckWitness(model.Witness) error    { return nil }
 func (m *member) Read(done func(error))               { done(nil) }
 func (m *member) Fence(model.Fence)                   { m.status.IsFenced, m.status.IsLeader = true, false }
+func (m *member) SetTrust(uint64, replica.Trust)      {}
+func (m *member) GetSettings() model.Settings         { return model.Settings{} }
 func (m *member) GetHistory() model.History           { return m.history }
 func (m *member) GetChanges() *quorumread.ChangeTable { return m.changes }
 func (m *member) GetMap() *ring.Map                   { return m.world.placementMap }

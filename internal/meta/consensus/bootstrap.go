@@ -40,28 +40,6 @@ func (n *Node) Bootstrap(ctx context.Context, addresses []string, firstProposal 
 	return result, err
 }
 
-// checkResolution reads everything that resolveFork needs from this member's disk, and changes nothing.
-func (n *Node) checkResolution(ctx context.Context) error {
-	_, err := queryCore(n, func(core *replica.Core) (rpc.Empty, error) { return rpc.Empty{}, core.CheckResolution() })
-	if err == nil {
-		err = n.verifyFiles(ctx)
-	}
-	if err == nil {
-		err = n.storage.CheckUnappliedEntries()
-	}
-	return err
-}
-
-// resolveFork is Restore with this member's own state. peerAddresses names the other members.
-func (n *Node) resolveFork(ctx context.Context, peerAddresses []string) error {
-	peers, err := n.collectEmptyReports(ctx, peerAddresses)
-	if err != nil {
-		return err
-	}
-	begin := func(core *replica.Core) (replica.Record, error) { return core.BeginResolution(peers) }
-	return n.createGroup(ctx, begin, n.storage.StartLineage)
-}
-
 // GetCreatedGroup returns the last group that this process has created on an operator's request, or zero.
 func (n *Node) GetCreatedGroup() uint64 { return n.createdGroup.Load() }
 

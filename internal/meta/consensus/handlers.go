@@ -32,9 +32,6 @@ func (n *Node) registerHandlers(server *rpc.Server) {
 		// The verification of a large index outlasts the caller's timeout.
 		return nil, n.runAsWorker(context.WithoutCancel(ctx), n.verifyFiles)
 	})
-	wire.MethodCheckResolution.Handle(server, func(ctx context.Context, _ *rpc.Empty) (*rpc.Empty, error) {
-		return nil, n.runAsWorker(ctx, n.checkResolution)
-	})
 
 	wire.MethodReadLog.Handle(server, n.handleReadLog)
 	// The leader keeps the format only for the processes that call it, and an archive calls little else.
@@ -49,7 +46,6 @@ func (n *Node) registerHandlers(server *rpc.Server) {
 	wire.MethodListMembers.Handle(server, withAdminTimeout(n.listConfirmedMembers))
 	wire.MethodRequestChecksum.Handle(server, withAdminTimeout(n.requestChecksum))
 	handleAdminAction(n, wire.MethodRestore, "Restore", n.Restore)
-	handleAdminAction(n, wire.MethodResolveFork, "ResolveFork", n.handleResolveFork)
 	handleAdminAction(n, wire.MethodDiscardState, "DiscardState", withAdminTimeout(n.discardState))
 	handleAdminAction(n, wire.MethodAddMember, "AddMember", withAdminTimeout(n.addMember))
 	handleAdminAction(n, wire.MethodRemoveMember, "RemoveMember", withAdminTimeout(n.removeMember))
@@ -140,10 +136,6 @@ func (n *Node) waitUntilStored(ctx context.Context, index model.LogIndex) error 
 		return nil
 	}
 	return n.config.WaitUntilStored(ctx, index)
-}
-
-func (n *Node) handleResolveFork(ctx context.Context, addresses *[]string) (*rpc.Empty, error) {
-	return nil, n.resolveFork(ctx, *addresses)
 }
 
 func (n *Node) requestChecksum(ctx context.Context, _ rpc.Empty) (model.LogIndex, error) {

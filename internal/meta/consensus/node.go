@@ -66,8 +66,6 @@ type Config struct {
 	// Prefetch, unless nil, gets proposals before StateMachine.Apply does, concurrently with every call
 	// of the state machine. It may miss some or get some that are never committed, and must not change the state.
 	Prefetch func([]model.Proposal)
-	// IsDisposable is replica.Config.IsDisposable.
-	IsDisposable func(proposal []byte) bool
 	// GetLineage is replica.Config.GetLineage.
 	GetLineage func() (_ model.ClusterID, _ model.Lineage, isClosed bool)
 	// WaitUntilStored, unless nil, returns once a backup or a reader of the log may see the applied entry at index.
@@ -135,7 +133,7 @@ func Open(config Config) (*Node, error) {
 		return nil, errors.Join(err, storage.Close())
 	}
 	core := replica.NewCore(replica.Config{
-		Name: config.Name, Address: config.Address, Logger: config.Logger, IsDisposable: config.IsDisposable,
+		Name: config.Name, Address: config.Address, Logger: config.Logger,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GetLineage: config.GetLineage,
 	}, storage)
 	n := &Node{
@@ -299,6 +297,11 @@ func (n *Node) Read(done func(error)) {
 // Fence is replica.Core.Fence.
 func (n *Node) Fence(fence model.Fence) {
 	_ = n.updateCore(func(core *replica.Core) { core.Fence(fence) }) // A stopped node answers nothing either.
+}
+
+// SetTrust is replica.Core.SetTrust.
+func (n *Node) SetTrust(term uint64, trust replica.Trust) {
+	_ = n.updateCore(func(core *replica.Core) { core.SetTrust(term, trust) }) // A stopped node leads no term.
 }
 
 // GetStorage returns the storage, for its methods that may be called at any time.

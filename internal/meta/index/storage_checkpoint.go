@@ -238,11 +238,7 @@ func (x *Index) StartLineage(position model.AppliedPosition, kind model.RestoreK
 	}
 	err := x.runTransaction(position, func(t *apply.Transaction) {
 		t.StartLineage(time.Now().UnixMilli(), kind)
-		if kind == model.RestoreUnknown {
-			t.EndBranchAtLastWrite()
-		} else {
-			t.ActivateRestoredKey()
-		}
+		t.ActivateRestoredKey()
 	})
 	if err != nil {
 		return err

@@ -149,7 +149,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.group, err = consensus.Open(consensus.Config{
 		Name: config.Name, Address: config.AdvertiseAddress,
 		Directory: raftDirectory, FS: fileSystem, ReserveBytes: config.ReserveBytes,
-		Verifier: index.CheckpointVerifier{}, IsDisposable: IsDisposable, GetLineage: n.getLineage,
+		Verifier: index.CheckpointVerifier{}, GetLineage: n.getLineage,
 		WaitUntilStored: n.waitUntilStored, GetArchivedIndex: n.getArchivedIndex,
 		StageBackup: restorer.stageState, CheckServing: restorer.checkServing,
 		StateMachine: n.index, Prefetch: n.index.Prefetch, Server: server,

@@ -124,7 +124,7 @@ func (c *cluster) start(members ...*member) {
 		m.storage, err = replica.OpenStorage(fileSystem, "raft", m.machine, logger)
 		require.NoError(c.t, err)
 		m.core = replica.NewCore(replica.Config{
-			Name: m.name, Address: m.name, Random: c.random, Logger: logger, IsDisposable: isMaintenance,
+			Name: m.name, Address: m.name, Random: c.random, Logger: logger,
 		}, m.storage)
 		c.dispatchOutput(m)
 	}

@@ -46,10 +46,7 @@ type Config struct {
 	// Random draws IDs and election jitter. It is the only source of randomness.
 	Random *rand.Rand
 	Logger *slog.Logger
-	// IsDisposable reports whether the leader made a proposal on its own behalf, so that no client
-	// relies on it. If it is nil, no proposal is disposable. See forkState.
-	IsDisposable func(proposal []byte) bool
-	// GetLineage, unless nil, identifies the state of the state machine. It must not block. See forkState.
+	// GetLineage, unless nil, identifies the state of the state machine. It must not block.
 	GetLineage func() (_ model.ClusterID, _ model.Lineage, isClosed bool)
 }
 

@@ -159,9 +159,8 @@ func (c *Core) forgetLeader() {
 }
 
 func (c *Core) canCampaign() bool {
-	isOnValidBranch := !c.state.Fence.IsSet() && !c.isWritePossiblyMissing()
-	isAvailable := !c.election.isDraining && !c.isStalled()
-	return isVoter(c.record.Members, c.state.ID) && isAvailable && isOnValidBranch && c.isElectable(c.lastEntry)
+	isAvailable := !c.state.Fence.IsSet() && !c.election.isDraining && !c.isStalled()
+	return isVoter(c.record.Members, c.state.ID) && isAvailable && c.isElectable(c.lastEntry)
 }
 
 func (c *Core) filterVoteRequest(message *raftpb.Message) bool {

@@ -9,14 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus/replica"
 )
 
 // forkSeedCount seeds put the random terms of the two branches in both orders.
 const forkSeedCount = 24
-
-func isMaintenance(proposal []byte) bool { return string(proposal) == "maintenance" }
 
 func (c *cluster) commitMaintenance(count int) {
 	for range count {
@@ -79,24 +76,13 @@ func (c *cluster) waitUntilFenced(members ...*member) {
 	})
 }
 
-// resolveFork does what `photostore member resolve` does.
-func (c *cluster) resolveFork(chosen *member) {
-	var reports []wire.MemberReport
-	for _, m := range c.members {
-		if m != chosen {
-			require.NoError(c.t, m.core.DiscardState())
-			c.runTicks(1)
-			reports = append(reports, m.core.GetReport())
-		}
-	}
-	record, err := chosen.core.BeginResolution(reports)
-	require.NoError(c.t, err)
-	require.NoError(c.t, chosen.storage.StartLineage(record))
-	chosen.core.CompleteBootstrap(record)
-	c.waitUntilSettled()
+// trustLeader stands in for package commit.
+func (c *cluster) trustLeader(trust replica.Trust) {
+	leader := c.waitForLeader()
+	leader.core.SetTrust(leader.core.GetStatus().Term, trust)
 }
 
-func TestBranchWithoutClientWriteIsDiscarded(t *testing.T) {
+func TestBranchThatNoClientHasSeenIsDiscarded(t *testing.T) {
 	runForkSeeds(t, 3, func(t *testing.T, c *cluster, seed int) {
 		intact, _ := c.forkLog(seed%2 == 0, func() { c.commitMaintenance(1 + seed%4*10) })
 		if seed%3 == 0 {
@@ -104,10 +90,13 @@ func TestBranchWithoutClientWriteIsDiscarded(t *testing.T) {
 		} else {
 			c.commit(10)
 		}
-		// A paused leader resumes as a leader, and fences itself until it discards its state.
-		c.isFenceExpected = intact.core != nil && intact.core.GetStatus().IsLeader
 		c.resume(intact)
 		for range 4 * ticksPerSecond {
+			for _, m := range c.members {
+				if status := m.core.GetStatus(); m != intact && status.IsLeader {
+					m.core.SetTrust(status.Term, replica.TrustProven)
+				}
+			}
 			c.startRead(intact)
 			c.runTicks(1)
 		}
@@ -117,30 +106,42 @@ func TestBranchWithoutClientWriteIsDiscarded(t *testing.T) {
 	})
 }
 
-func TestBranchesWithClientWritesStayFencedUntilResolved(t *testing.T) {
+func TestLeaderWithoutProofFencesItselfIfAnotherBranchHasProposals(t *testing.T) {
 	runForkSeeds(t, 3, func(t *testing.T, c *cluster, seed int) {
 		intact, _ := c.forkLog(seed%2 == 0, func() { c.commit(3) })
-		expected := []string{"first", "value-1", "value-2", "value-3", "value-4", "value-5"}
 		c.acknowledged, c.acknowledgedCount, c.isFenceExpected = map[int]string{}, 0, true
 		c.commit(1 + seed%3*2)
+		others := slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == intact })
+		c.trustLeader(replica.TrustAssumed)
 		c.resume(intact)
-		c.waitUntilFenced(c.members...)
-		c.runTicks(1)
+		c.waitUntilFenced(others...)
+		c.runTicks(4 * ticksPerSecond)
+		require.Contains(t, intact.machine.GetValues(), "value-4")
 
 		c.crash(c.members...)
-		c.start(slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == intact })...)
+		c.start(others...)
 		c.requireRefusal()
-
-		c.start(intact)
-		c.runTicks(4 * ticksPerSecond)
-		c.resolveFork(intact)
-		c.acknowledgedCount = len(expected)
-		for _, m := range c.members {
-			require.Equal(t, expected, m.machine.GetValues())
-			require.Equal(t, 1, m.machine.GetLineage())
-			require.NoError(t, c.waitForOutcome(c.startRead(m)))
-		}
 	})
+}
+
+// The leader is down, and so cannot say what the rolled-back member has acknowledged.
+func TestFollowerRemembersTheAcknowledgementsOfAnother(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader, followers := c.waitForLeader(), c.listFollowers()
+	oldDisk := followers[0].copyDisk()
+	c.commit(3)
+	c.runTicks(2 * ticksPerSecond)
+	c.commit(1)
+	c.crash(followers[1])
+	c.commit(3)
+	c.isWitnessSent = false
+	c.crash(leader, followers[0])
+	c.runTicks(1)
+	followers[0].disk = oldDisk
+	c.start(followers...)
+	c.requireRefusal()
+	c.start(leader)
+	c.requireConverged()
 }
 
 // The witness arrives after the log has passed its index, and after every member has restarted, has

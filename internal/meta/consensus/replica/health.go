@@ -156,8 +156,6 @@ func (c *Core) checkServing() error {
 	switch {
 	case c.state.Fence.IsSet():
 		return c.newFencedError()
-	case c.leader == raft.None && c.isWritePossiblyMissing():
-		reason = "has a log that has forked from another member's"
 	case c.state.DiffersFromMajority:
 		reason = "has an index that differs from the majority's, or with which no majority agrees"
 	case c.health.isCorrupt && c.leader != c.state.ID:

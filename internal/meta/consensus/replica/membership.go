@@ -34,41 +34,6 @@ func (c *Core) BeginBootstrap(peers []wire.MemberReport, base model.EntryID) (Re
 	if err := CheckEmpty(c.GetReport()); err != nil {
 		return Record{}, err
 	}
-	return c.beginGroup(peers, base)
-}
-
-// BeginResolution is BeginBootstrap for a member whose own state an operator has chosen as the first
-// state of a new group. The record is for Storage.StartLineage.
-func (c *Core) BeginResolution(peers []wire.MemberReport) (Record, error) {
-	if err := c.CheckResolution(); err != nil {
-		return Record{}, err
-	}
-	record, err := c.beginGroup(peers, c.lastEntry)
-	if err != nil {
-		return Record{}, err
-	}
-	c.resetState()
-	c.recovery.isBootstrapping = true
-	record.Members[0].ID = c.state.ID
-	return record, nil
-}
-
-// CheckResolution returns an error unless this member's state can become the first state of a new group.
-func (c *Core) CheckResolution() error {
-	switch err := c.checkLeaderless(); {
-	case err != nil:
-		return err
-	case c.record.Group == 0:
-		return model.Errorf(model.CodeInvalidRequest, "metadata node %s is empty", c.config.Name)
-	case c.health.isCorrupt:
-		return model.Errorf(model.CodeInvalidRequest, "the index of %s is corrupt", c.config.Name)
-	case c.node == nil || c.appends.count > 0 || c.applies.count > 0:
-		return model.Errorf(model.CodeUnavailable, "metadata node %s is still applying its log", c.config.Name)
-	}
-	return nil
-}
-
-func (c *Core) beginGroup(peers []wire.MemberReport, base model.EntryID) (Record, error) {
 	members := []model.Member{NewLearner(c.GetReport())}
 	for _, report := range peers {
 		err := CheckEmpty(report)

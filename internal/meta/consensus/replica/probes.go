@@ -97,6 +97,7 @@ func (c *Core) GetReport() wire.MemberReport {
 		KnownCommittedEntry: c.recovery.knownCommittedEntry,
 		Applied:             c.record.Applied,
 		IsLeader:            c.isEstablishedLeader(),
+		IsProven:            c.getTrust() == TrustProven,
 		MembershipIndex:     c.record.MembershipIndex,
 		Members:             c.record.Members,
 		IsStalled:           c.isStalled(),
@@ -120,7 +121,7 @@ func (c *Core) GetReport() wire.MemberReport {
 		report.RetainedIndex = new(c.GetRetainedIndex())
 	}
 	if len(c.fork.conflicts) > 0 || c.state.Fence.IsSet() {
-		report.LastWrite = c.findLastWrite()
+		report.LastWrite = c.lastEntry
 	}
 	for _, member := range c.record.Members {
 		report.Acknowledged = append(report.Acknowledged, c.state.Acknowledged[member.ID])
@@ -175,6 +176,7 @@ func (c *Core) learnFromReport(report wire.MemberReport) {
 	}
 	// A leader sends no MsgAppResp, so report.Applied is the only record of its durable log.
 	c.noteAcknowledgement(report.ID, report.Applied)
+	c.copyAcknowledgements(report)
 	c.notePeerLog(report.ID, report.LastEntry, report.IsStalled)
 	c.noteRetainedIndex(report)
 	c.compareChecksum(report)

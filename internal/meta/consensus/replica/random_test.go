@@ -3,7 +3,6 @@ package replica_test
 import (
 	"flag"
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -105,13 +104,12 @@ func TestRandomRollbacks(t *testing.T) {
 				}
 				c.runTicks(ticksPerSecond)
 			}
-			if leader := c.findLeader(); leader != nil {
-				for position := range witnesses {
-					require.Contains(t, leader.machine.GetValues(), fmt.Sprint("acknowledged-", position))
-				}
-			} else {
-				hasState := func(m *member) bool { return m.core.GetStatus().IsInitialized }
-				c.resolveFork(c.members[slices.IndexFunc(c.members, hasState)])
+			leader := c.findLeader()
+			if leader == nil {
+				return // The group is fenced, and needs a restore.
+			}
+			for position := range witnesses {
+				require.Contains(t, leader.machine.GetValues(), fmt.Sprint("acknowledged-", position))
 			}
 			c.commit(1)
 			c.requireConverged()

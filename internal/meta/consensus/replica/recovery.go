@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"math"
 
 	"go.etcd.io/raft/v3"
@@ -55,6 +56,8 @@ type recoveryState struct {
 	knownCommittedEntry model.EntryID
 	// acknowledged is the newest acknowledgement of this ID that a peer remembers.
 	acknowledged model.EntryID
+	// storedAcknowledged is the last value of State.Acknowledged for which copyAcknowledgements has issued a write.
+	storedAcknowledged map[uint64]model.EntryID
 	// startTerm is the highest term that was known when this member began to take part in Raft.
 	startTerm uint64
 	// peerLogs holds the logs that voters reported while no leader was known.
@@ -136,6 +139,22 @@ func (c *Core) noteAcknowledgement(sender uint64, acknowledged model.EntryID) {
 		c.state.Acknowledged = map[uint64]model.EntryID{}
 	}
 	c.state.Acknowledged[sender] = acknowledged
+}
+
+// copyAcknowledgements stores the leader's evidence for rule 2, so that it outlives the leader.
+func (c *Core) copyAcknowledgements(report wire.MemberReport) {
+	if report.ID != c.leader || len(report.Acknowledged) != len(report.Members) {
+		return
+	}
+	for index, member := range report.Members {
+		if member.ID != c.state.ID {
+			c.noteAcknowledgement(member.ID, report.Acknowledged[index])
+		}
+	}
+	if !maps.Equal(c.state.Acknowledged, c.recovery.storedAcknowledged) && c.appends.count == 0 {
+		c.recovery.storedAcknowledged = maps.Clone(c.state.Acknowledged)
+		c.issueTask(AppendTask{})
+	}
 }
 
 // checkAcknowledgement applies rule 2. A member's term never decreases, and within one term its

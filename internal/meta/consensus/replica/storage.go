@@ -327,24 +327,6 @@ func (s *Storage) RestoreGroup(record Record, kind model.RestoreKind) error {
 	})
 }
 
-// StartLineage makes the current state the first state of a new group. It first applies the rest of
-// the log, because a client may have been told of entries that this member does not know to be
-// committed. record comes from Core.BeginResolution.
-func (s *Storage) StartLineage(record Record) error {
-	if err := s.scanLog(uint64(s.machine.GetPosition().Index)+1, record.Applied.Index, s.replayEntries); err != nil {
-		return err
-	}
-	return s.storeFirstState(record, func(position model.AppliedPosition) error {
-		return s.machine.StartLineage(position, model.RestoreUnknown)
-	})
-}
-
-// CheckUnappliedEntries reads the entries that StartLineage would apply.
-func (s *Storage) CheckUnappliedEntries() error {
-	return s.scanLog(uint64(s.machine.GetPosition().Index)+1, s.log.GetLastEntry().Index+1,
-		func([]*raftpb.Entry) error { return nil })
-}
-
 // scanLog passes the entries from next to before end to visit, in groups of at most maxApplyingBytes.
 func (s *Storage) scanLog(next, end uint64, visit func([]*raftpb.Entry) error) error {
 	for next < end {
@@ -358,17 +340,6 @@ func (s *Storage) scanLog(next, end uint64, visit func([]*raftpb.Entry) error) e
 		next += uint64(len(entries))
 	}
 	return nil
-}
-
-// replayEntries applies entries outside Raft.
-func (s *Storage) replayEntries(entries []*raftpb.Entry) error {
-	cancelledCtx, cancel := context.WithCancel(context.Background())
-	cancel()
-	result, err := s.Apply([]ApplyTask{{&raftpb.Message{Entries: entries}}})
-	for _, task := range result.Checksums {
-		_, _ = task.Compute(cancelledCtx) // This only releases the pinned state.
-	}
-	return err
 }
 
 // storeFirstState syncs the ID of the sole voter before the state that names it.
