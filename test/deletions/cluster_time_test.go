@@ -14,7 +14,9 @@ import (
 
 func TestClusterTimeFollowsTheClockAcrossElectionsAndStops(t *testing.T) {
 	t.Parallel()
-	c := harness.StartCluster(t, harness.Options{DataNodeCount: 1, GatewayCount: 1, ReplicaCount: 1, PartitionCount: 16})
+	c := harness.StartCluster(t, harness.Options{
+		DataNodeCount: 1, GatewayCount: 1, ReplicaCount: 1, PartitionCount: 16,
+	})
 	photos, client := c.CreateBucket("photos"), c.ConnectMetadata()
 	for round, interrupt := range []func(){
 		func() {},

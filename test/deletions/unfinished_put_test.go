@@ -1,6 +1,7 @@
 package deletions
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/test/harness"
 )
 
@@ -20,6 +22,14 @@ func TestErasureCheckWaitsForAnUnfinishedPut(t *testing.T) {
 	})
 	photos, startedAt := c.CreateBucket("photos"), markTime()
 	startLargePut(t, photos)
+	client := c.ConnectMetadata()
+	harness.WaitUntil(t, func() error { // The gateway may have read the body before it has created the upload.
+		result, _, err := client.Query(t.Context(), indexquery.Query{GenerationLog: true})
+		if err == nil && result.OldestPutAt == 0 {
+			return errors.New("the index has no internal upload")
+		}
+		return err
+	})
 	c.Kill("gateway-1")
 	before := markTime()
 	harness.WaitUntil(t, func() error {
