@@ -7,7 +7,7 @@ import (
 	"photostore/internal/cluster/rpc"
 )
 
-// MethodReadClock is answered by any member or data node from release 0.4.0 on.
+// MethodReadClock is answered by every member.
 var MethodReadClock = rpc.Method[rpc.Empty, ClockReading]{Name: "member.clock"}
 
 // ClockReading is a node's wall clock.

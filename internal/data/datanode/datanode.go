@@ -205,7 +205,6 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)
 	wire.MethodReadDataKeys.Handle(server, n.handleReadDataKeys)
 	wire.MethodGetStartID.Handle(server, n.handleGetStartID)
-	wire.RegisterClockHandler(server)
 	n.registerWitnessHandler(server)
 	n.tail.registerHandlers(server)
 	registerAuditHandlers(server, n.store)
