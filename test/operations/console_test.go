@@ -132,6 +132,7 @@ func TestConsoleFollowsDataNodes(t *testing.T) {
 	cluster.CreateBucket("photos").PutRandomObjects("photo-", 300, 1000)
 	page := openPage(t, startConsole(t, cluster))
 	page.waitForText("#racks", "<b>rack</b>")
+	page.waitForText("#safety", "Cannot lose a rack: without meta-1")
 	page.clickElement(`.node[aria-label^="data-2 "]`)
 	page.waitForText("#node-detail", `^data-2 on \S+: up; [1-9]\d* blobs`)
 	cluster.Kill("data-2", "data-5")
