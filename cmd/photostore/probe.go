@@ -107,7 +107,7 @@ func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Cl
 		"erase nothing; if there can be no such majority, restore the index", "photostore restore --help")
 	addAdvice("down", "do not answer", downRemedy, "")
 	addAdvice("empty", "are empty",
-		"mount their directories; if a majority is lost, see photostore restore; only for a new cluster, "+
+		"mount their directories; if a majority is lost, run photostore restore; only for a new cluster, "+
 			"photostore init",
 		"")
 	if len(status.Advice) == 0 {

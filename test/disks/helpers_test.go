@@ -59,13 +59,14 @@ func waitForCopyCount(t *testing.T, cluster *harness.Cluster, expected int, name
 	})
 }
 
-// measureDiskUse returns the bytes that the file system has allocated to the data nodes.
+// measureDiskUse returns the bytes that the file system has allocated to the data nodes. It leaves out the tail
+// files, which grow up to a fixed size and never shrink.
 func measureDiskUse(t *testing.T, cluster *harness.Cluster) (total int64) {
 	for _, name := range cluster.ListNames(harness.RoleData) {
 		require.NoError(t,
 			filepath.WalkDir(cluster.Dev.GetNodeDirectory(name), func(path string, _ fs.DirEntry, err error) error {
 				var status syscall.Stat_t
-				if err == nil {
+				if err == nil && filepath.Base(path) != "tail" {
 					err = syscall.Stat(path, &status)
 				}
 				total += status.Blocks * 512

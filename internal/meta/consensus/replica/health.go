@@ -161,7 +161,8 @@ func (c *Core) checkServing() error {
 	case c.health.isCorrupt && c.leader != c.state.ID:
 		reason = "has a corrupt index"
 	case c.record.Group == 0:
-		reason = "is empty: it waits for its group, or for 'photostore init' if the cluster is new"
+		reason = "is empty: it waits for its group, for 'photostore restore' if that is lost, " +
+			"or for 'photostore init' if the cluster is new"
 	case c.recovery.isVerifying:
 		reason = "has just started and is comparing its log with the other members"
 	case !isVoter(c.record.Members, c.state.ID) || c.snapshot.isFetching:
