@@ -27,7 +27,7 @@ var limitRelations = []struct{ relation, purpose string }{
 	{"dataclient.readTimeout < 5e9", "without a holder, a read is refused within 5 s (P4)"},
 	{"dataclient.maxDiskWait < dataclient.readTimeout", "a busy disk refuses a read before the gateway gives up"},
 	{"dataclient.placementTimeout < 5e9", "without owners, a write is refused within 5 s (P4)"},
-	{"metaclient.requestTimeout < metanode.commitTimeout", "the leader waits as long as its client"},
+	{"metaclient.requestTimeout < commit.WaitTimeout", "the leader waits as long as its client"},
 	{"consensus.peerStartTimeout < consensus.adminTimeout", "an absent new member is reported by its address"},
 	{"consensus.adminTimeout < metaclient.requestTimeout", "a member change gets a second attempt"},
 	{"dataclient.placementTimeout < dataclient.transferTimeout", "a write outlasts the wait for its owners"},

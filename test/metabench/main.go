@@ -36,7 +36,7 @@ type fillCommand struct {
 func main() {
 	var commandLine struct {
 		Fill fillCommand `cmd:"" help:"Bulk-load the index of a new cluster that has three data nodes."`
-		Run  runCommand  `cmd:"" help:"Measure the metadata group of a filled cluster, whose data nodes are stopped."`
+		Run  runCommand  `cmd:"" help:"Measure the metadata group of a filled cluster, whose background work is paused."`
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
