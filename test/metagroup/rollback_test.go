@@ -171,6 +171,11 @@ func TestOperatorConfirmsAGroupWhoseLogNodesStayDown(t *testing.T) {
 	waitUntilReadable(t, bucket, "photo")
 	harness.WaitUntil(t, func() error { return bucket.DeleteObject(t.Context(), "photo") })
 	require.False(t, cluster.GetStatus().Settings.CollectionEnabled)
+
+	cluster.Start("data-2", "data-3")
+	cluster.WaitUntilSettled()
+	cluster.Run("collection", "on")
+	require.NoError(t, cluster.CheckUnregisteredDiskIsHolder())
 }
 
 // Only data-1 has missed the DELETE, and only it returns. It is no seal quorum.

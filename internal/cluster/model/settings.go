@@ -60,6 +60,8 @@ type RecoveryState struct {
 	// PossibleLossAt, unless zero, is when an operator started the group although a rollback was not ruled out.
 	// Turning collection on clears it. It is stored from Format5.
 	PossibleLossAt int64 `cbor:"500,keyasint,omitempty"`
+	// MayLackDisks is set with PossibleLossAt, and never cleared. A disk may have joined in the lost entries.
+	MayLackDisks bool `cbor:"501,keyasint,omitempty"`
 }
 
 // ErasureState is what the proof of deletion needs to know about things that have left the index. It is stored from

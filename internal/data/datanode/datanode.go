@@ -160,6 +160,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.membership = NewMembership(MembershipConfig{
 		Registration: n.registration, Store: n.store, Reconciler: n.reconciler, States: n.meta, Logger: config.Logger,
 	})
+	n.tail.restoreWitness()
 	n.maintainer = NewMaintainer(MaintainerConfig{
 		Store: n.store, GetSettings: n.reconciler.GetSettings,
 		ScrubInterval: cmp.Or(config.ScrubInterval, DefaultScrubInterval),

@@ -118,7 +118,7 @@ func TestGroupOutlivesAnAbandonedRestoreButNotAFinishedOne(t *testing.T) {
 		search := w.newSearch()
 		for search.GetPhase() != PhaseDone {
 			w.advanceRestore(search)
-			w.run(0)
+			w.run(TickInterval)
 		}
 		return search
 	}

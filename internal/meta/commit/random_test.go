@@ -156,7 +156,7 @@ func (s *schedule) requireRecovery() {
 	var restored *group
 	for attempt := 0; restored == nil; attempt++ {
 		require.Less(s.t, attempt, 10, "the search is in phase %d", search.GetPhase())
-		s.run(0)
+		s.run(TickInterval)
 		restored = s.advanceRestore(search)
 	}
 	require.True(s.t, hasPrefix(restored.log, s.shown), "the restored log lacks an entry that was shown")

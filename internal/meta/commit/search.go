@@ -78,7 +78,9 @@ type searchRound struct {
 	// answers is in the order of the first answers.
 	answers []searchAnswer
 	// dueTimes holds the time of the next call to each address, or zero while a call is pending.
-	dueTimes     map[string]time.Time
+	dueTimes map[string]time.Time
+	// nextScanAt keeps a thousand answers from scanning a thousand addresses each.
+	nextScanAt   time.Time
 	highestEpoch recoverylog.Epoch
 	// end is greatest, unless that is obsolete. A lower frame may then be from a history that was given up.
 	greatest, end *recoverylog.FrameHeader
@@ -121,10 +123,12 @@ func (s *Search) beginRound(phase Phase, epoch recoverylog.Epoch) {
 // Advance starts the calls that are due. The caller repeats it about every TickInterval.
 func (s *Search) Advance() {
 	s.sender.advance()
-	if s.phase == PhaseFound || s.phase == PhaseDone {
+	now, round := s.config.ReadClock(), s.round
+	if s.phase == PhaseFound || s.phase == PhaseDone || now.Before(round.nextScanAt) {
 		return
 	}
-	addresses, now, round := s.config.ListAddresses(), s.config.ReadClock(), s.round
+	addresses := s.config.ListAddresses()
+	round.nextScanAt = now.Add(TickInterval / 2)
 	for _, set := range s.listAwaitedSets() {
 		for _, node := range set.Nodes {
 			addresses = append(slices.Clip(addresses), node.Address)

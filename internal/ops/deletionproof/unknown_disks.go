@@ -22,6 +22,14 @@ func (c *checker) checkUnknownDisks(ctx context.Context, placementMap *ring.Map)
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.NodeTimeout)
 	defer cancel()
+	result, _, err := c.index.Query(ctx, indexquery.Query{Settings: true})
+	if err != nil {
+		return nil, err
+	} else if result.Settings.MayLackDisks {
+		// Another disk may have got the same ID since, so the numberings prove nothing.
+		return []Holder{{KindReplacedDisk, "unregistered", "`photostore member confirm` may have dropped the joining " +
+			"of a data disk; wipe or destroy every data disk that the index lacks, and give --wiped-unknown-disks"}}, nil
+	}
 	var numberings []wire.NodeNumbering
 	for node := range placementMap.Nodes() {
 		history, err := wire.MethodReadNumberingHistory.Call(ctx, c.index.GetTransport(), node.Address, &state.Lineage)
