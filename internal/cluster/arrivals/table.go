@@ -39,6 +39,9 @@ const scopesPerGeneration = 1 << 18
 type Timing struct {
 	Arrivals []Arrival `cbor:"1,keyasint,omitempty"`
 	Claims   []Claim   `cbor:"2,keyasint,omitempty"`
+	// The remaining fields are set only in format 4.
+	SignedChanges []SignedChange `cbor:"3,keyasint,omitempty"`
+	LateCommands  []LateCommand  `cbor:"4,keyasint,omitempty"`
 }
 
 // Arrival says that a request which changes Scope had arrived Age before the attempt was sent.
@@ -63,6 +66,7 @@ type Table struct {
 	current, previous generation
 	// horizon bounds the arrivals that neither generation has.
 	horizon time.Duration
+	dates   signingDates
 }
 
 type generation struct {
@@ -74,7 +78,7 @@ type generation struct {
 // The earlier that is, the more of the requests that waited for an election can be exempted.
 func (t *Table) BeginTerm(term uint64, origin time.Time) {
 	if t.clock.term != term || t.clock.origin.IsZero() {
-		*t = Table{clock: Clock{term, origin}}
+		*t = Table{clock: Clock{term, origin}, dates: t.dates}
 	}
 }
 

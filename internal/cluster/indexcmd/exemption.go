@@ -18,6 +18,15 @@ const ExemptKnownIndex model.LogIndex = math.MaxInt64
 // ExemptFromConflicts returns the encoded Batch with a known index that no change exceeds for the commands at
 // positions. It does not decode the commands. It returns a malformed batch unchanged, for the index to refuse.
 func ExemptFromConflicts(encoded []byte, positions []int) []byte {
+	return replaceKnownIndexes(encoded, positions, ExemptKnownIndex)
+}
+
+// ForceConflicts is ExemptFromConflicts with a known index that every change exceeds.
+func ForceConflicts(encoded []byte, positions []int) []byte {
+	return replaceKnownIndexes(encoded, positions, 0)
+}
+
+func replaceKnownIndexes(encoded []byte, positions []int, knownIndex model.LogIndex) []byte {
 	if len(positions) == 0 {
 		return encoded
 	}
@@ -32,7 +41,7 @@ func ExemptFromConflicts(encoded []byte, positions []int) []byte {
 		}
 	}
 	for _, position := range positions {
-		knownIndexes[position] = ExemptKnownIndex
+		knownIndexes[position] = knownIndex
 	}
 	fields[delayedKnownIndexesField] = codec.Marshal(knownIndexes)
 	return codec.Marshal(fields)

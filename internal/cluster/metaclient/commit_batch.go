@@ -46,6 +46,7 @@ func (c *Core) PrepareBatch(batch *CommitBatch) *indexcmd.Batch {
 		return nil
 	}
 	c.commitBatchSizes.Observe(float64(len(batch.sent)))
+	batch.hasAttempts = known.Format >= model.Format5
 	batch.built = c.buildBatch(batch, batch.sent, &known)
 	return batch.built
 }
@@ -57,6 +58,9 @@ func (c *Core) FinishBatch(batch *CommitBatch, attempts LeaderAttempts, response
 	var reading *clockReading
 	if err == nil && response.LeaderTime.Term != 0 {
 		reading = &clockReading{response.LeaderTime, c.environment.ReadMonotonicClock()}
+	}
+	if err == nil {
+		markSuperseded(result.Results, response.SupersededPositions)
 	}
 	c.releaseBatch(batch, c.completeProposals(batch, result, reading, err))
 }
@@ -142,7 +146,7 @@ func (c *Core) buildBatch(batch *CommitBatch, proposals []*Proposal, known *inde
 	}
 	for position, pending := range proposals {
 		built.Commands = append(built.Commands, pending.command)
-		if known.Format >= model.Format5 {
+		if batch.hasAttempts {
 			built.Commands[position].Attempt = c.describeAttempt(pending)
 		}
 		if pending.isDelayed {

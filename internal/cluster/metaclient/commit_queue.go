@@ -90,6 +90,8 @@ type CommitBatch struct {
 	sent, postponed []*Proposal
 	built           *indexcmd.Batch
 	preparedAt      time.Time
+	// hasAttempts means that the format lets each command carry its indexcmd.Attempt.
+	hasAttempts bool
 }
 
 // add reports false, and adds nothing, if the queue is full.

@@ -59,6 +59,8 @@ type CommitResponse struct {
 	Result []byte           `cbor:"2,keyasint"`
 	// LeaderTime is zero in a response of a release before 0.3.0.
 	LeaderTime arrivals.Instant `cbor:"45,keyasint"`
+	// SupersededPositions has the commands whose conflict is final. See arrivals.Table.RefuseSuperseded.
+	SupersededPositions []int `cbor:"110,keyasint,omitempty"`
 	// IsPending means that the data nodes have not stored the batch. See CommitRequest.AcceptsPending.
 	IsPending bool `cbor:"500,keyasint,omitempty"`
 }

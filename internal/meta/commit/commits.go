@@ -49,6 +49,7 @@ func (c *Core) Commit(request *wire.CommitRequest, respond func(*wire.CommitResp
 	member.ProposeInOrder(func(term uint64, logGrewAt time.Time) []byte {
 		c.arrivals.BeginTerm(term, logGrewAt)
 		batch, clock = c.arrivals.AdmitBatch(term, c.config.ReadClock(), batch, request.Timing)
+		batch, response.SupersededPositions = c.arrivals.RefuseSuperseded(batch, request.Timing)
 		return batch
 	}, func(result []byte, index model.LogIndex, err error) {
 		response.Result = result
