@@ -97,6 +97,9 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 	if clock := status.Clock; clock.Time != 0 {
 		fmt.Fprintf(table, "Time\t%s, %s\n", formatTime(time.UnixMilli(clock.Time)), clock.FormatOffset())
 	}
+	if status.LogNodes != nil {
+		fmt.Fprintf(table, "Log nodes\t%s\n", formatLogNodes(status.LogNodes))
+	}
 	fmt.Fprintf(table, "Recovery\t%s\n", selectText(status.IsRecoverable, "the data nodes can restore the exact index",
 		selectText(status.HasRecoveryGap, "the recovery log has a gap", "not yet recoverable")))
 	if backup := status.Backup; backup != nil {
@@ -172,6 +175,9 @@ func formatSafety(status *statusapi.Status) string {
 	}
 	if partitions.UnderSpread > 0 {
 		details = append(details, fmt.Sprintf("%d partitions are in too few failure domains", partitions.UnderSpread))
+	}
+	if status.LogNodes.IsDegraded() {
+		details = append(details, "a log node is down")
 	}
 	isFaulty := func(node statusapi.MetaNodeStatus) bool { return !node.IsUp || node.Problem != "" }
 	if slices.ContainsFunc(status.MetaNodes, isFaulty) {

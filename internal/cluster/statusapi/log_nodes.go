@@ -36,3 +36,18 @@ type LogNode struct {
 	IsUp            bool `json:"up"`
 	HasLogDirectory bool `json:"log_dir"`
 }
+
+// CountUpNodes counts the nodes with IsUp.
+func (l *LogNodes) CountUpNodes() (count int) {
+	for _, node := range l.Nodes {
+		if node.IsUp {
+			count++
+		}
+	}
+	return count
+}
+
+// IsDegraded reports whether the nodes tolerate fewer failures than they do when all are up.
+func (l *LogNodes) IsDegraded() bool {
+	return l != nil && min(l.WriteFailuresTolerated, l.RestartFailuresTolerated) < l.ExpectedFailuresTolerated
+}

@@ -16,7 +16,7 @@ const (
 	SafetySafe Safety = "safe"
 	// SafetyDegraded means that everything is readable, with less redundancy than configured.
 	SafetyDegraded Safety = "degraded"
-	// SafetyUnavailable means that some partition has no verified live copy, or that none is writable.
+	// SafetyUnavailable means that some partition has no verified live copy, or that nothing is writable.
 	SafetyUnavailable Safety = "unavailable"
 	// SafetyUnknown means that no leader has answered, or that some data nodes have yet to report to it.
 	SafetyUnknown Safety = "unknown"
@@ -66,6 +66,8 @@ type Status struct {
 	// Upgrade is nil in the report of a leader of model.PreviousRelease.
 	Upgrade *Upgrade `json:"upgrade"`
 	Clock   Clock    `json:"clock"`
+	// LogNodes is nil before format 5.
+	LogNodes *LogNodes `json:"log_nodes"`
 	// Traffic combines the gateways' reports.
 	Traffic Traffic `json:"traffic"`
 
@@ -258,6 +260,8 @@ type DataNodeStatus struct {
 	DiskUtilization float64 `json:"disk_utilization"`
 	// Flash is nil for a node without a flash cache, and for one that is down.
 	Flash *Flash `json:"flash,omitempty"`
+	// Tail is nil for a node that is down.
+	Tail *Tail `json:"tail,omitempty"`
 	// IsRetiring holds until the node is retired, whatever its health.
 	IsRetiring bool `json:"retiring"`
 	// IsCrashLooping means that the node has returned several times without becoming stable.

@@ -25,7 +25,7 @@ var plainShellWord = regexp.MustCompile(`^[\w./:@+=,-]+$`)
 // listAdvice returns first what stops clients, then what is at risk, and then everything else.
 func listAdvice(status *statusapi.Status) []statusapi.Advice {
 	all := slices.Concat(adviseOnRestore(status), adviseOnClients(status), adviseOnRedundancy(status),
-		adviseOnDataNodes(status), adviseOnRefusals(status), adviseOnLabels(status),
+		adviseOnDataNodes(status), adviseOnLogNodes(status), adviseOnRefusals(status), adviseOnLabels(status),
 		adviseOnSpace(status), adviseOnSettings(status),
 		adviseOnErrors(status), adviseOnBackup(status), adviseOnMirrors(status), adviseOnClock(status.Clock))
 	return append([]statusapi.Advice{}, all...) // JSON shows an empty array, not null.

@@ -3,6 +3,8 @@ package controller_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +15,8 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/controller"
 )
 
@@ -117,4 +121,47 @@ func (f *fakeFleet) GetLogView() *controller.LogView { return f.view.Log }
 
 func (f *fakeFleet) ProposeLogNodes(context.Context, *indexcmd.SetLogNodes) error {
 	return errors.ErrUnsupported
+}
+
+func TestStatusWarnsWhileTheLogNodesTolerateLess(t *testing.T) {
+	f := newLoggingFleet(t, 6, 6)
+	require.Equal(t, statusapi.SafetySafe, f.getStatus().Safety)
+	for number, expectedProblem := range []string{
+		"tolerates 1 more failures instead of 2", "tolerates 0 more", "after a restart",
+		"no change can be acknowledged",
+	} {
+		f.nodes[number].report.Tail.Error = "input/output error"
+		f.runFor(time.Second)
+		status := f.getStatus()
+		require.Contains(t, fmt.Sprint(status.Advice), expectedProblem)
+		require.Contains(t, fmt.Sprint(status.Advice), "input/output error")
+		require.NotEqual(t, statusapi.SafetySafe, status.Safety)
+		require.Equal(t, number == 3, status.Clients.Writes.State == statusapi.ServiceRefused)
+	}
+}
+
+func TestStopIsRefusedIfItLeavesNoLogQuorum(t *testing.T) {
+	f := newLoggingFleet(t, 6, 6)
+	for _, node := range f.nodes[:3] {
+		node.report.Tail.Error = "input/output error"
+	}
+	f.runFor(time.Second)
+	runner, assessed := controller.NewRunner(f, slog.New(slog.DiscardHandler)), make(chan *statusapi.StopAssessment)
+	go func() {
+		assessment, _ := runner.AssessStop(t.Context(), []model.NodeID{f.getNodeID(4)})
+		assessed <- assessment
+	}()
+	for {
+		select {
+		case assessment := <-assessed:
+			require.Contains(t, assessment.Reason, "log nodes")
+			return
+		case <-time.After(time.Millisecond):
+			for _, node := range f.nodes {
+				_, err := runner.HandleHeartbeat(&wire.HeartbeatRequest{Registration: node.registration,
+					Report: node.report})
+				require.NoError(t, err)
+			}
+		}
+	}
 }

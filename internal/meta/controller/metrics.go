@@ -44,6 +44,17 @@ func NewCollector(getRunner func() *Runner) prometheus.Collector {
 			emit("partitions", "Partitions by number of verified live copies.", float64(count),
 				prometheus.Labels{"copies": strconv.Itoa(copyCount)})
 		}
+		if log := status.LogNodes; log != nil {
+			upCount := log.CountUpNodes()
+			for state, count := range map[string]int{"up": upCount, "down": len(log.Nodes) - upCount} {
+				emit("log_nodes", "Log nodes by state.", float64(count), prometheus.Labels{"state": state})
+			}
+			tolerated := map[string]int{"write": log.WriteFailuresTolerated, "restart": log.RestartFailuresTolerated}
+			for operation, count := range tolerated {
+				emit("log_failures_tolerated", "Further log nodes that may fail, or -1 if too many have.",
+					float64(count), prometheus.Labels{"operation": operation})
+			}
+		}
 		movement := status.Movement
 		countsByPhase := map[string]int{
 			"planned": movement.PlannedVnodes, "running": movement.RunningVnodes, "deferred": movement.DeferredVnodes,

@@ -66,6 +66,10 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 			(balance.Drift == 0 && status.Spread.Correction != statusapi.CorrectionWaiting && !isDeleting)
 	}
 	status.Movement = c.describeMovement(c.classifyMovement(fleet, settings, usage, isEven), fleet, usage)
+	status.LogNodes = c.describeLogNodes(view, fleet)
+	if status.LogNodes != nil && status.LogNodes.IsChanging && status.Movement.State == "settled" {
+		status.Movement.State = "idle"
+	}
 	status.IsSettled = status.Movement.State == "settled"
 	status.Space = measureSpace(s.placementMap, fleet)
 	status.Backup = describeBackup(now.Add(view.ClockOffset), settings)
@@ -104,7 +108,7 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 		Blockers:          report.Blockers,
 	}
 	if !node.Health.IsDown {
-		described.DiskUtilization, described.Flash = report.DiskUtilization, report.Flash
+		described.DiskUtilization, described.Flash, described.Tail = report.DiskUtilization, report.Flash, report.Tail
 	}
 	if !node.Health.IsDown && described.IsUsageKnown {
 		described.Release = cmp.Or(report.Release, model.PreviousRelease)

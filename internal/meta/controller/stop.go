@@ -23,7 +23,7 @@ func (r *Runner) AssessStop(ctx context.Context, ids []model.NodeID) (*statusapi
 		if err := wait.Sleep(ctx, StepInterval); err != nil {
 			return nil, err
 		}
-		view := r.cluster.GetView()
+		view := r.getView()
 		fleet := r.controller.detector.buildFleetReport(view.Map)
 		var silentIDs []model.NodeID
 		for node := range view.Map.Nodes() {
@@ -34,15 +34,16 @@ func (r *Runner) AssessStop(ctx context.Context, ids []model.NodeID) (*statusapi
 			}
 		}
 		if len(silentIDs) == 0 || time.Now().After(deadline) {
-			return assessStop(view, ids, silentIDs), nil
+			return assessStop(view, fleet, ids, silentIDs), nil
 		}
 	}
 }
 
 // assessStop allows the stop if every partition that the nodes hold has N verified copies now, if
-// every partition keeps one without them, and if N other nodes can take writes. The nodes in silentIDs count as
-// down. A node that is down is no exception, because one with a failed disk still serves reads.
-func assessStop(view View, ids, silentIDs []model.NodeID) *statusapi.StopAssessment {
+// every partition keeps one without them, and if N other nodes and a quorum of the log nodes can take writes.
+// The nodes in silentIDs count as down.
+// A node that is down is no exception, because one with a failed disk still serves reads.
+func assessStop(view View, fleet fleetReport, ids, silentIDs []model.NodeID) *statusapi.StopAssessment {
 	placementMap, replicaCount := view.Map, view.Map.GetReplicaCount()
 	absentIDs := slices.Concat(ids, silentIDs)
 	assessment := &statusapi.StopAssessment{
@@ -78,6 +79,8 @@ func assessStop(view View, ids, silentIDs []model.NodeID) *statusapi.StopAssessm
 	case writableCount < replicaCount:
 		assessment.Reason = fmt.Sprintf("only %d other data nodes can store blobs, and a write needs %d",
 			writableCount, replicaCount)
+	default:
+		assessment.Reason = explainLogOutage(view, fleet, absentIDs)
 	}
 	assessment.IsSafe = assessment.Reason == ""
 	return assessment

@@ -26,10 +26,10 @@ func Summarize(status *statusapi.Status) {
 		DataNodes: max(0, minCopyCount-1), MetaNodes: max(0, countSpareVoters(liveVoterCount, voterCount)),
 	}
 	switch {
-	case minCopyCount == 0 || status.Partitions.Writable == 0:
+	case minCopyCount == 0 || status.Partitions.Writable == 0 || lacksLogQuorum(status):
 		status.Safety = statusapi.SafetyUnavailable
 	case minCopyCount < status.ReplicaCount || status.Partitions.UnderSpread > 0 || !isGroupWhole,
-		status.HasRecoveryGap:
+		status.HasRecoveryGap, status.LogNodes.IsDegraded():
 		status.Safety = statusapi.SafetyDegraded
 	case slices.ContainsFunc(status.DataNodes, isUnreportedHolder):
 		status.Safety = statusapi.SafetyUnknown
@@ -77,6 +77,8 @@ func assessClientService(status *statusapi.Status) statusapi.ClientService {
 		}
 	}
 	switch {
+	case lacksLogQuorum(status):
+		service.Writes = statusapi.Service{State: statusapi.ServiceRefused, Reason: "too few log nodes are up"}
 	case status.Settings.IndexFull:
 		service.Writes = statusapi.Service{
 			State:  statusapi.ServiceRefused,

@@ -1,0 +1,87 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/meta/lognodes"
+)
+
+// describeLogNodes returns nil if the cluster has no recovery log. The caller holds the mutex.
+func (c *Controller) describeLogNodes(view View, fleet fleetReport) *statusapi.LogNodes {
+	if view.Log == nil {
+		return nil
+	}
+	set, isWorking := view.Log.Current, fleet.selectWorkingLogNodes(view.Map, nil)
+	_, isChangeDue := c.chooseLogNodes(view, fleet)
+	described := &statusapi.LogNodes{
+		Nodes: []statusapi.LogNode{}, QuorumSize: set.QuorumSize, FailureDomain: set.DomainLevel,
+		IsChanging: isChangeDue || view.Log.StoredIndex < view.Log.ChangedAt,
+	}
+	forWrites, forColdStart := lognodes.CountToleratedFailures(set, isWorking)
+	described.WriteFailuresTolerated, described.RestartFailuresTolerated = forWrites, forColdStart
+	forWrites, forColdStart = lognodes.CountToleratedFailures(set, func(recoverylog.Node) bool { return true })
+	described.ExpectedFailuresTolerated = min(forWrites, forColdStart)
+	for _, member := range set.Nodes {
+		entry := statusapi.LogNode{Name: member.Name, IsUp: isWorking(member)}
+		if node := view.Map.FindNodeByDisk(member.Disk); node != nil {
+			tail := fleet.observations[node.ID].report.Tail
+			entry.HasLogDirectory = tail != nil && tail.HasLogDirectory
+		}
+		described.Nodes = append(described.Nodes, entry)
+	}
+	slices.SortFunc(described.Nodes, func(a, b statusapi.LogNode) int { return strings.Compare(a.Name, b.Name) })
+	return described
+}
+
+// lacksLogQuorum reports whether the log nodes can acknowledge no change.
+func lacksLogQuorum(status *statusapi.Status) bool {
+	log := status.LogNodes
+	return log != nil && len(log.Nodes) > 0 && log.WriteFailuresTolerated < 0
+}
+
+func adviseOnLogNodes(status *statusapi.Status) (all []statusapi.Advice) {
+	for _, node := range status.DataNodes {
+		if node.Tail != nil && node.Tail.Error != "" {
+			all = append(all, statusapi.Advice{
+				Problem: node.Name + ": " + node.Tail.Error,
+				Remedy:  "remove the cause and restart the node; if its SSD has failed, restart it without --log-dir",
+			})
+		}
+	}
+	if !status.LogNodes.IsDegraded() {
+		return all
+	}
+	var downNames []string
+	for _, node := range status.LogNodes.Nodes {
+		if !node.IsUp {
+			downNames = append(downNames, node.Name)
+		}
+	}
+	log := status.LogNodes
+	consequence := fmt.Sprintf("the recovery log tolerates %d more failures instead of %d",
+		min(log.WriteFailuresTolerated, log.RestartFailuresTolerated), log.ExpectedFailuresTolerated)
+	switch {
+	case lacksLogQuorum(status):
+		consequence = "no change can be acknowledged"
+	case log.RestartFailuresTolerated < 0:
+		consequence = "after a restart of most metadata nodes, the cluster would wait for these nodes"
+	}
+	return append(all, statusapi.Advice{
+		Problem: fmt.Sprintf("%s: log node down, so %s", formatNames(downNames), consequence),
+		Remedy:  "start them again; retire those that are lost for good",
+	})
+}
+
+// explainLogOutage returns why no change could be acknowledged without the nodes in absentIDs, or "".
+func explainLogOutage(view View, fleet fleetReport, absentIDs []model.NodeID) string {
+	if view.Log == nil || view.Log.ChangedAt == 0 ||
+		view.Log.Current.IsWriteQuorum(fleet.selectWorkingLogNodes(view.Map, absentIDs)) {
+		return ""
+	}
+	return "the other log nodes are too few, or in too few failure domains, to acknowledge a change"
+}
