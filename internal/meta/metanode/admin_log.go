@@ -61,7 +61,8 @@ func (n *node) logAdminBatch(request *wire.CommitRequest, before *ring.Map, enco
 // isObjectCommand reports whether command belongs to one object. A salvage or an undo commits millions
 // of those, and their keys must not outlive the objects, so only a sample of the batches is logged.
 func isObjectCommand(command *indexcmd.Command) bool {
-	return !command.GetEffect().IsGlobal && command.MapChange == nil && command.UpdateMirror == nil
+	effect := command.GetEffect()
+	return effect.Key != "" || effect.ChangesUploads
 }
 
 // describeCommand returns the name of the command's operation and its arguments. Commands can hold
