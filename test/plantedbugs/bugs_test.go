@@ -39,7 +39,7 @@ var bugs = []bug{
 		"waiters := &c.config.Load().buckets\n\tstored, _ := waiters.Load(query)\n\twaiter, _ := stored.(*PendingLookup)\n" +
 			"\tif waiter == nil || waiter.IsDone() {\n\t\twaiter = c.quorumReader.startLookup(query)\n\t\twaiters.Store(query, waiter)\n\t}",
 		checkSchedule("paused-gateway")},
-	{"one confirmation too few", roundPath, "if confirmationCount >= majority {", "if confirmationCount >= majority-1 {",
+	{"one confirmation too few", roundPath, "if confirmationCount >= majority &&", "if confirmationCount >= majority-1 &&",
 		checkSeeds(staleRound)},
 	{"change just above the answer is ignored", roundPath, "<= answer.Applied.Index {", "<= answer.Applied.Index+1 {",
 		checkSeeds(staleRound)},
@@ -74,9 +74,10 @@ var bugs = []bug{
 	// The change table.
 	{"probe has a gap below the known index", tablePath, "\treturn baseIndex, changes",
 		"\treturn model.LogIndex(t.globalChange.Load()), changes", checkSeeds(staleRound)},
-	{"entry is recorded only once it is committed", replicaPath, "for _, entry := range task.entries {",
+	{"entry is recorded only once it is committed", replicaPath, "s.recordEntries(task.entries)",
 		"stored, _ := s.log.Entries(uint64(s.machine.GetPosition().Index)+1, s.log.GetLastEntry().Index+1, 1<<20)\n" +
-			"\tfor _, entry := range append(stored, task.entries...) {\n\t\tif entry.GetIndex() > task.state.Commit {\n\t\t\tbreak\n\t\t}",
+			"\tfor _, entry := range append(stored, task.entries...) {\n\t\tif entry.GetIndex() > task.state.Commit {\n\t\t\tbreak\n\t\t}\n" +
+			"\t\ts.recordEntries([]*raftpb.Entry{entry})\n\t}",
 		checkSeeds(staleRound)},
 	{"overwritten entries clear the table", replicaPath, "if task.isDiscard {",
 		"if task.isDiscard || len(task.entries) > 0 && task.entries[0].GetIndex() <= s.log.GetLastEntry().Index {",
@@ -84,10 +85,10 @@ var bugs = []bug{
 	{"overwriting entry lowers its slot", tablePath, "max(value.Load(), index)", "index",
 		checkUnitTest("cluster/quorumread", "TestSecondProbeDoesNotConfirm")},
 	{"change of voters changes no key", replicaPath,
-		"raftpb.EntryNormal:\n\t\t\tchanges.RecordGlobalChange(entry.GetIndex())", "raftpb.EntryNormal:",
+		"raftpb.EntryNormal:\n\t\t\tchanges.RecordVoterChange(entry.GetIndex())", "raftpb.EntryNormal:",
 		checkSchedule("removed-voters")},
 	{"entries before the start change no key", "meta/consensus/replica/storage.go",
-		"s.changes.Load().RecordGlobalChange(log.GetLastEntry().Index)", "", checkSchedule("restarted-voters")},
+		"err := s.recordStoredLog(); err != nil", "err := error(nil); err != nil", checkSchedule("restarted-voters")},
 	{"snapshot changes no key", replicaPath, "changes.RecordGlobalChange(task.Install.Applied.Index)", "",
 		checkSeeds("the probe of")},
 	{"bucket settings change no key", effectPath, "case c.CreateUpload != nil,", "case c.UpdateBucket != nil, c.CreateUpload != nil,",
@@ -95,7 +96,7 @@ var bugs = []bug{
 	{"revocation changes no key", effectPath, "case c.CreateUpload != nil,", "case c.RevokeAccessKey != nil, c.CreateUpload != nil,",
 		checkSeeds(staleRound)},
 	{"unlisted command changes no key", effectPath,
-		"return Effect{IsGlobal: true}\n}\n\nfunc", "return Effect{}\n}\n\nfunc", checkSeeds(staleRound)},
+		"return Effect{IsGlobal: true}\n}\n\n//", "return Effect{}\n}\n\n//", checkSeeds(staleRound)},
 	{"lifecycle expiry changes no key", effectPath, "Effect{Key: m.ExpireVersion.Target.Key}", "Effect{}", checkSeeds(staleRound)},
 
 	// When a member may send probes.
