@@ -26,7 +26,7 @@ func ListChangedKeys(entries []model.LogEntry) (keys []ChangedKey) {
 		if len(entry.Proposal) == 0 || codec.Unmarshal(entry.Proposal, &batch) != nil {
 			continue
 		}
-		if batch.Stamp != nil {
+		if batch.Stamp.HasTime() {
 			batch.Time = batch.Stamp.Time
 		}
 		for index := range batch.Commands {

@@ -16,6 +16,9 @@ type Stamp struct {
 	ResetIndex model.LogIndex
 }
 
+// HasTime is false for a nil stamp, and for that of a leader without a cluster time, as below model.Format5.
+func (s *Stamp) HasTime() bool { return s != nil && s.Time != 0 }
+
 // stampField is the part of a Batch that the leader adds.
 type stampField struct {
 	Stamp *Stamp `cbor:"580,keyasint,omitempty"`

@@ -134,7 +134,7 @@ func (f *cutFinder) visitEntry(entry model.LogEntry, receivedAt time.Time) (isCu
 	var batch indexcmd.Batch
 	if model.LogIndex(entry.ID.Index) <= f.clockResetIndex || codec.Unmarshal(entry.Proposal, &batch) != nil {
 		return false
-	} else if batch.Stamp != nil {
+	} else if batch.Stamp.HasTime() {
 		return f.visitStamp(entry.ID.Index, *batch.Stamp, receivedAt)
 	}
 	clientTime, leaderTime, isFromClient := readTimes(&batch)

@@ -77,3 +77,18 @@ func TestStampsSelectThePrefixAcrossAResetOfTheClock(t *testing.T) {
 		require.EqualValues(t, test.expectedLateIndex, finder.firstLateIndex, "until %d", test.until)
 	}
 }
+
+// Below model.Format5, a leader gives every entry a stamp without a time.
+func TestClocksOfFormat4SelectThePrefixDuringAnUpgrade(t *testing.T) {
+	finder := cutFinder{until: time.UnixMilli(2500)}
+	for index, stamp := range []indexcmd.Stamp{{}, {}, {}, {}, {Time: 5000, ResetIndex: 4}} {
+		now := int64(index+1) * 1000
+		advance := &indexcmd.Maintenance{AdvanceClock: &indexcmd.AdvanceClock{WallTime: now}}
+		batch := codec.Marshal(indexcmd.Batch{Time: now, Commands: []indexcmd.Command{{Maintenance: advance}}})
+		entry := model.LogEntry{ID: model.EntryID{Index: uint64(index + 1)}, Proposal: indexcmd.AddStamp(batch, stamp)}
+		if finder.visitEntry(entry, time.UnixMilli(now)) {
+			break
+		}
+	}
+	require.EqualValues(t, 3, finder.firstLateIndex)
+}
