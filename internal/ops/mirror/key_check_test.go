@@ -23,6 +23,7 @@ var similarKeys = [][]string{
 	{"kes\u00e4/1", "kesa\u0308/1"},
 	{"c d", "c+d", "c%20d"},
 	{strings.Repeat("x", 255), strings.Repeat("x", 256)},
+	{strings.Repeat("y", 200), strings.Repeat("y", 201)},
 }
 
 func cutAt(separator string) func(string) string {
@@ -42,6 +43,7 @@ var keyNormalizations = map[string]func(string) string{
 	"case":           strings.ToLower,
 	"Unicode":        norm.NFC.String,
 	"length":         func(key string) string { return key[:min(len(key), 255)] },
+	"odd length":     func(key string) string { return key[:min(len(key), 200)] },
 	"reserved word":  cutAt("__DIR__"),
 	"C string":       cutAt("\x00"),
 	"query":          cutAt("?"),

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"math/bits"
 	"regexp"
 	"slices"
 	"strings"
@@ -75,7 +74,7 @@ func listKeyProbes(key string) (probes []keyProbe) {
 	addProbe(len([]rune(key)) != len(key), "/\u00e9/\u00e9", "/e/e")
 	addProbe(!norm.NFC.IsNormalString(key), "/e\u0301/e\u0301", "/\u00e9/\u00e9")
 	addLengthProbe := func(length int, filler string) {
-		suffixLength := min(1<<bits.Len(uint(length))-1, model.MaxKeySize) - len(probeName) - 1
+		suffixLength := length - len(probeName) - 1
 		suffix := strings.Repeat(filler, model.MaxKeySize)[:max(0, suffixLength)]
 		addProbe(length > maxPlainLength, suffix+"1", suffix+"2")
 	}
