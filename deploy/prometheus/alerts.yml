@@ -115,6 +115,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has failed. Repair starts by itself."
           remedy: Replace the disk, and start the node on the empty directory.
+      - alert: PhotostoreLogNodesDown
+        expr: max(photostore_cluster_log_nodes{state="down"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} log nodes take no frames, and no other data node has replaced them."
+          remedy: Run "photostore status", which names them and the cause.
       - alert: PhotostoreFlashFailed
         expr: avg_over_time(photostore_flash_failed[5m]) > 0.5
         labels: {severity: warning}
