@@ -10,7 +10,6 @@ import (
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/archive"
@@ -20,40 +19,21 @@ import (
 // nodeStartTimeout allows for a node that was started just before the command.
 const nodeStartTimeout = 5 * time.Second
 
-// lineageFlags belong to the commands that continue the cluster from an earlier index.
-type lineageFlags struct {
-	adminFlags
-	Open bool `help:"Let clients in at once, although revoked access keys and outdated ACLs may be valid again."`
-}
-
-// checkMemberFormats refuses a node of an older release, which would serve clients from a closed index.
-// A node that does not answer is left to the command, which needs all of them.
-func checkMemberFormats(ctx context.Context, transport *rpc.Client, addresses []string) error {
-	for _, address := range addresses {
-		report, err := consensus.CallStartingNode(ctx, transport, wire.MethodRaftProbe, address,
-			&wire.MemberReport{}, nodeStartTimeout)
-		if err == nil && report.Format < model.Format3 {
-			return fmt.Errorf("metadata node %s runs a release before 0.3.0; start it with this one", report.Name)
-		}
-	}
-	return nil
-}
-
 // reportNewLineage opens the cluster if the flags say so, and prints the members and the next step.
-func (f *lineageFlags) reportNewLineage(ctx context.Context) error {
-	client, err := f.connect()
+func (c *restoreCommand) reportNewLineage(ctx context.Context) error {
+	client, err := c.connect()
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	if f.Open {
+	if c.Open {
 		client.AcceptPendingCommits()
 		command := indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{Open: true}}
 		if _, err := client.Commit(ctx, command); err != nil {
 			return fmt.Errorf("the index is restored, but may still be closed; run `photostore open`: %w", err)
 		}
 	}
-	if _, err := f.runMemberAction(ctx, nil); err != nil || f.JSON {
+	if _, err := c.runMemberAction(ctx, nil); err != nil || c.JSON {
 		return err
 	}
 	result, _, err := client.Query(ctx, indexquery.Query{Restores: true})
@@ -71,7 +51,7 @@ func (f *lineageFlags) reportNewLineage(ctx context.Context) error {
 	}
 	completeUntil = cmp.Or(completeUntil, chain[len(chain)-1].Time)
 	fmt.Printf("\nThe index has its state of %s. Garbage collection is off, and the cluster is %s to clients.\n",
-		formatTime(time.UnixMilli(completeUntil)), selectText(f.Open, "open", "closed"))
+		formatTime(time.UnixMilli(completeUntil)), selectText(c.Open, "open", "closed"))
 	fmt.Println("Next, make sure that every data node is running, and run `photostore finish-restore`.")
 	return nil
 }
@@ -79,12 +59,13 @@ func (f *lineageFlags) reportNewLineage(ctx context.Context) error {
 func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339) }
 
 type restoreCommand struct {
-	lineageFlags
+	adminFlags
 	rewindFlags
 	Directory            string   `arg:"" optional:"" type:"path" help:"A backup, on the host of the first --meta node. Without it, the data nodes provide everything."`
 	RecoveryKey          string   `type:"existingfile" placeholder:"FILE" help:"The recovery key, if the backup is encrypted."`
 	FormerMembersStopped bool     `help:"State that the members of the lost group that do not answer will stay stopped."`
 	AcceptLoss           bool     `help:"The last resort if the recovery log has a gap: restore only the backup, or the log before the gap. Later changes are lost, and the cluster stays closed."`
+	Open                 bool     `help:"With --accept-loss, let clients in at once, although revoked access keys and outdated ACLs may be valid again."`
 	Until                pastTime `placeholder:"TIME" help:"Return every object to its state at this time, by new commits. It needs the directory of backup --follow, and takes a time such as 2027-01-08T14:05:00Z or 90m for 90 minutes ago."`
 	DryRun               bool     `help:"Build the index in a temporary directory on this host, and change nothing. With --until or --revert, print the plan."`
 }

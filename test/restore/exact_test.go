@@ -75,7 +75,8 @@ func (c *recoverableCluster) makeChanges(prefix string) {
 
 // describeState returns what clients and operators can see of the index.
 func (c *recoverableCluster) describeState() (state []any) {
-	listing, err := c.photos.Client.ListObjectVersions(c.t.Context(), &s3.ListObjectVersionsInput{Bucket: &c.photos.Name})
+	listing, err := c.photos.Client.ListObjectVersions(c.t.Context(),
+		&s3.ListObjectVersionsInput{Bucket: &c.photos.Name})
 	require.NoError(c.t, err)
 	for _, version := range listing.Versions {
 		object, err := c.photos.Client.GetObject(c.t.Context(),
@@ -319,7 +320,8 @@ func TestGapIsRefusedUnlessTheLossIsAccepted(t *testing.T) {
 	require.Contains(t, refusal, "the recovery log has a gap")
 	require.Contains(t, refusal, "--accept-loss")
 
-	require.Contains(t, c.Run("restore", "--accept-loss", backup), "Garbage collection is off, and the cluster is closed")
+	require.Contains(t, c.Run("restore", "--accept-loss", backup),
+		"Garbage collection is off, and the cluster is closed")
 	require.Equal(t, statusapi.ServiceRefused, c.GetStatus().Clients.Reads.State)
 	c.Run("finish-restore")
 	c.Run("open")

@@ -11,7 +11,8 @@ import (
 // ExportCheckpoint is checkpoint.Source.Export for a state that has every committed entry, and returns its last one.
 func (n *Node) ExportCheckpoint(ctx context.Context, writer io.Writer) (applied model.EntryID, err error) {
 	if status := n.GetStatus(); status.IsCorrupt || status.DiffersFromMajority {
-		return applied, model.Errorf(model.CodeUnavailable, "the index of metadata node %s is not intact", n.config.Name)
+		return applied, model.Errorf(model.CodeUnavailable,
+			"the index of metadata node %s is not intact", n.config.Name)
 	}
 	if err := n.ReadBarrier(ctx); err != nil {
 		return applied, err

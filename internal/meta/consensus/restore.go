@@ -153,7 +153,8 @@ func (n *Node) discardStates(ctx context.Context, addresses []string) error {
 		return model.Errorf(model.CodeInvalidRequest,
 			"the group of metadata node %s has regained a majority", working.Name)
 	}
-	stateful := slices.DeleteFunc(slices.Clone(reports), func(report wire.MemberReport) bool { return report.Group == 0 })
+	stateful := slices.DeleteFunc(slices.Clone(reports),
+		func(report wire.MemberReport) bool { return report.Group == 0 })
 	for _, report := range slices.Concat(stateful, reports) {
 		if _, err := wire.MethodDiscardState.Call(ctx, n.client, report.Address, &rpc.Empty{}); err != nil {
 			return err

@@ -44,7 +44,8 @@ type blobWriter struct {
 
 // writeStream stores the output of write, which is not empty, with up to concurrency blobs in flight.
 func writeStream(
-	ctx context.Context, store BlobStore, owner indexcmd.AddRecoveryBlob, concurrency int, write func(*blobWriter) error,
+	ctx context.Context, store BlobStore, owner indexcmd.AddRecoveryBlob, concurrency int,
+	write func(*blobWriter) error,
 ) (recoverylog.BlobList, error) {
 	w := &blobWriter{store: store, owner: owner}
 	w.uploads, w.ctx = errgroup.WithContext(ctx)

@@ -58,7 +58,8 @@ func (r *Reader) DownloadCheckpoint(
 		return codec.Unmarshal(encoded, &files)
 	})
 	if err == nil {
-		err = r.readStream(ctx, files, onProgress, func(stream io.Reader) error { return extract(s2.NewReader(stream)) })
+		err = r.readStream(ctx, files, onProgress,
+			func(stream io.Reader) error { return extract(s2.NewReader(stream)) })
 	}
 	if err != nil {
 		return fmt.Errorf("the checkpoint at log entry %d: %w", checkpoint.Applied.Index, err)

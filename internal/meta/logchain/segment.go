@@ -57,7 +57,8 @@ func (r Run) SliceAfter(position model.EntryID) (Run, error) {
 	}
 	skippedCount := position.Index - r.Start.Index
 	if own := (Run{r.Start, r.Entries[:skippedCount]}).GetLast(); own != position {
-		return Run{}, fmt.Errorf("%w: its entry %d has term %d, expected %d", ErrGap, own.Index, own.Term, position.Term)
+		return Run{}, fmt.Errorf("%w: its entry %d has term %d, expected %d",
+			ErrGap, own.Index, own.Term, position.Term)
 	}
 	return Run{position, r.Entries[skippedCount:]}, nil
 }

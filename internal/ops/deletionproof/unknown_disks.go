@@ -28,7 +28,8 @@ func (c *checker) checkUnknownDisks(ctx context.Context, placementMap *ring.Map)
 	} else if result.Settings.MayLackDisks {
 		// Another disk may have got the same ID since, so the numberings prove nothing.
 		return []Holder{{KindReplacedDisk, "unregistered", "`photostore member confirm` may have dropped the joining " +
-			"of a data disk; wipe or destroy every data disk that the index lacks, and give --wiped-unknown-disks"}}, nil
+			"of a data disk; wipe or destroy every data disk that the index lacks, " +
+			"and give --wiped-unknown-disks"}}, nil
 	}
 	var numberings []wire.NodeNumbering
 	for node := range placementMap.Nodes() {

@@ -98,7 +98,7 @@ func newObject(last *seal.Descriptor, pieces []*piece) *upload {
 	}
 }
 
-// splitIntoFragments takes the pieces of one request or multipart upload. Their positions sort in the order of the bytes.
+// splitIntoFragments takes the pieces of one request or multipart upload. Their positions sort in byte order.
 func splitIntoFragments(pieces []*piece) (fragments []*upload) {
 	for _, found := range pieces {
 		descriptor := found.descriptor

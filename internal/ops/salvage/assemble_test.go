@@ -17,7 +17,8 @@ const restoredLineage = 9
 func newPiece(contentSize int, descriptor seal.Descriptor) *piece {
 	ref := model.BlobRef{Size: uint32(model.ComputeSealedSize(contentSize))}
 	return &piece{
-		records: []record{{StoredRecord: wire.StoredRecord{Ref: ref}}}, seal: model.Seal{Key: 1}, descriptor: &descriptor,
+		records: []record{{StoredRecord: wire.StoredRecord{Ref: ref}}}, seal: model.Seal{Key: 1},
+		descriptor: &descriptor,
 	}
 }
 

@@ -88,7 +88,8 @@ func (c *bucketCache) ensureOwnBucket(ctx context.Context, name string) (*model.
 		return nil, fmt.Errorf("salvage did not create the bucket %q, and does not write to it; "+
 			"move its objects and delete it", name)
 	case bucket.Versioning != model.VersioningEnabled:
-		return nil, fmt.Errorf("the bucket %q does not have versioning enabled, so a write could replace an object", name)
+		return nil, fmt.Errorf(
+			"the bucket %q does not have versioning enabled, so a write could replace an object", name)
 	}
 	return bucket, nil
 }
