@@ -88,7 +88,7 @@ func (n *Node) checkRestoreTargets(ctx context.Context, request *wire.RestoreReq
 		if _, err := n.removeOwnReport(slices.Clone(reports), request.Addresses); err != nil {
 			return false, err
 		}
-		working := findWorkingGroup(reports)
+		working := FindWorkingGroup(reports)
 		if working == nil {
 			return false, nil
 		}
@@ -103,9 +103,9 @@ func (n *Node) checkRestoreTargets(ctx context.Context, request *wire.RestoreReq
 	}
 }
 
-// findWorkingGroup returns a member of a group of which reports hold a majority of the voters, or nil. That is its
+// FindWorkingGroup returns a member of a group of which reports hold a majority of the voters, or nil. That is its
 // leader if it has one.
-func findWorkingGroup(reports []wire.MemberReport) (working *wire.MemberReport) {
+func FindWorkingGroup(reports []wire.MemberReport) (working *wire.MemberReport) {
 	for _, report := range reports {
 		voters := slices.DeleteFunc(slices.Clone(report.Members),
 			func(member model.Member) bool { return member.IsLearner })
@@ -149,7 +149,7 @@ func (n *Node) discardStates(ctx context.Context, addresses []string) error {
 	if err != nil {
 		return err
 	}
-	if working := findWorkingGroup(reports); working != nil {
+	if working := FindWorkingGroup(reports); working != nil {
 		return model.Errorf(model.CodeInvalidRequest,
 			"the group of metadata node %s has regained a majority", working.Name)
 	}
