@@ -47,6 +47,8 @@ type destination struct {
 	probePrefix string
 	probeCache  probeCache
 	creations   creationTable
+	// queue keeps the passed probes across a restart.
+	queue *queue
 	// maxPutSize is the largest body of one request, in bytes.
 	maxPutSize int64
 }

@@ -3,11 +3,14 @@ package mirror
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"photostore/test/knownbug"
 
 	"github.com/stretchr/testify/require"
 )
@@ -121,4 +124,35 @@ func TestLagCoversAnOverloadedRetryAfterAnotherError(t *testing.T) {
 			require.LessOrEqual(t, s.report.CurrentAt, startedAt)
 		})
 	})
+}
+
+// The uploads that wait for space occupy every worker of laneChanges, and a later delete stays in the queue.
+func TestKnownBugDeleteFreesAFullDestinationBehindWaitingUploads(t *testing.T) {
+	t.Parallel()
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		s.changeAndWait("obsolete", "content")
+		s.runLocked(func() {
+			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+				isFull := isUpload(request) && s.destination["obsolete"] != ""
+				if isFull {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				}
+				return isFull
+			}
+		})
+		for index := range m.Concurrency {
+			s.changeAndWait(fmt.Sprint("photo-", index), "content")
+		}
+		s.changeAndWait("obsolete", "")
+		time.Sleep(10 * time.Minute)
+		s.runLocked(func() {
+			if !maps.Equal(s.source, s.destination) {
+				violation = fmt.Errorf("the destination has %v, expected %v", s.destination, s.source)
+			}
+		})
+	})
+	knownbug.ExpectFailure(t, violation)
 }

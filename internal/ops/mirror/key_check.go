@@ -41,7 +41,7 @@ func (d *destination) findCopy(ctx context.Context, target location) (exists boo
 	if isAbsent, err := d.checkAbsence(ctx, target); isAbsent || err != nil {
 		return false, err
 	}
-	if err := d.requireProbes(ctx, target.bucket, listKeyProbes(target.key)); err != nil {
+	if err := d.requireProbesOnce(ctx, target.bucket, listKeyProbes(target.key)); err != nil {
 		return false, err
 	}
 	return true, d.requireListedKey(ctx, target)

@@ -167,3 +167,34 @@ func FuzzProbeReachesOnlyItsOwnObjects(f *testing.F) {
 		}
 	})
 }
+
+// A probe needs space, which only the delete can free.
+func TestRestartedMirrorDeletesAtAFullForeignStore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := &mockSites{
+			source: map[string]string{}, destination: map[string]string{}, changeTimes: map[string]int64{},
+			normalizeKey: keyNormalizations["none"],
+		}
+		isFull := false
+		s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+			if isFull && isUpload(request) {
+				writer.WriteHeader(http.StatusInsufficientStorage)
+				return true
+			}
+			return false
+		}
+		directory := t.TempDir()
+		_, stop := s.startMirror(t, directory, 0)
+		s.changeAndWait("IMG_0001 (2).JPG", "content")
+		stop()
+		s.runLocked(func() {
+			require.Len(t, s.destination, 1)
+			isFull = true
+		})
+		_, stop = s.startMirror(t, directory, 0)
+		defer stop()
+		s.changeAndWait("IMG_0001 (2).JPG", "")
+		s.runLocked(func() { require.Empty(t, s.destination) })
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/md5"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"regexp"
@@ -113,6 +114,38 @@ type probeCache struct {
 	results map[bucketProbe]bool
 }
 
+// encodeProbeRowKey keeps the words of a deleted key out of the queue.
+func (d *destination) encodeProbeRowKey(tested bucketProbe) []byte {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", d.Endpoint, tested))
+	return append([]byte{rowPassedProbe}, digest[:16]...)
+}
+
+// requireProbesOnce is requireProbes for an existing object, and accepts the results of an earlier process. A probe
+// needs space, so a full store could otherwise receive no delete after a restart.
+func (d *destination) requireProbesOnce(ctx context.Context, bucket string, probes []keyProbe) error {
+	for _, probe := range probes {
+		var hasPassed bool
+		err := d.queue.readRow(d.encodeProbeRowKey(bucketProbe{bucket, probe}), &hasPassed)
+		if err == nil && !hasPassed {
+			err = d.requireProbes(ctx, bucket, []keyProbe{probe})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *destination) recordProbe(tested bucketProbe, hasPassed bool) error {
+	return d.queue.updateTasks(func(u *update) {
+		if hasPassed {
+			u.setRow(d.encodeProbeRowKey(tested), true)
+		} else {
+			u.deleteRow(d.encodeProbeRowKey(tested))
+		}
+	})
+}
+
 // requireProbes returns errKeyNotStorable unless bucket passes each probe.
 func (d *destination) requireProbes(ctx context.Context, bucket string, probes []keyProbe) error {
 	for _, probe := range probes {
@@ -125,6 +158,8 @@ func (d *destination) requireProbes(ctx context.Context, bucket string, probes [
 				return hasPassed, nil
 			}
 			if err = d.runProbe(ctx, bucket, probe); err != nil && !errors.Is(err, errKeyNotStorable) {
+				return false, err
+			} else if err := d.recordProbe(cacheKey, err == nil); err != nil {
 				return false, err
 			}
 			cache.mutex.Lock()

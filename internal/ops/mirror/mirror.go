@@ -131,6 +131,7 @@ func (m *mirror) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, m.queue.database.Close()) }()
+	m.destination.queue = m.queue
 	m.queue.laneDelays[laneDeletions] = m.DeleteDelay
 	m.inheritedSequence = m.queue.counters.LastSequence
 	group, groupCtx := errgroup.WithContext(ctx)

@@ -60,6 +60,8 @@ const (
 	rowCopied = 'K'
 	// rowFailed maps the digest of a key with tasks in laneRetries to a failedKey.
 	rowFailed = 'F'
+	// rowPassedProbe marks the digest of a probe that the destination has passed.
+	rowPassedProbe = 'P'
 	// rowChain begins the rows of pebblecheck.Chain.
 	rowChain = 'L'
 )

@@ -32,7 +32,7 @@ func isUnavailableUpdate(err error) bool {
 func (s *keySync) updateCopy(ctx context.Context, object *model.Object, kind updateKind) error {
 	target := s.getTarget()
 	if s.isForeign() {
-		if err := s.destination.requireProbes(ctx, target.bucket, []keyProbe{buildUpdateProbe(kind)}); err != nil {
+		if err := s.destination.requireProbesOnce(ctx, target.bucket, []keyProbe{buildUpdateProbe(kind)}); err != nil {
 			return err
 		}
 	}
