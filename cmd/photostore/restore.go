@@ -10,6 +10,7 @@ import (
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/archive"
@@ -95,7 +96,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	defer transport.Close()
 	request := &wire.RestoreRequest{
 		Addresses: c.Meta, Directory: cmp.Or(c.Revert, c.Directory), RecoveryKey: wire.SecretText(recoveryKeyText),
-		AcceptsLoss: c.AcceptLoss, AreFormerMembersStopped: c.FormerMembersStopped,
+		AcceptsLoss: c.AcceptLoss, AreFormerMembersStopped: c.FormerMembersStopped, Cluster: model.ClusterID(c.ClusterID),
 	}
 	switch {
 	case c.isRewind():

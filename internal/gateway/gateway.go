@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/keyring"
 	"photostore/internal/cluster/metaclient"
@@ -89,12 +91,15 @@ func Run(ctx context.Context, config Config) error {
 	heartbeats.Go(func() { blobs.KeepConnections(heartbeatCtx) })
 	heartbeats.Go(func() {
 		var window trafficWindow
+		errorLog := rate.Sometimes{Interval: time.Minute}
 		wait.Repeat(heartbeatCtx, wire.GatewayHeartbeatInterval, func() {
 			status.Traffic = window.addSample(s3Server.metrics.takeSample(time.Now()))
 			// After a failure the previous weights stay, and the status shows the gateway as down.
 			reply, err := metaclient.CallLeader(heartbeatCtx, metadata, wire.MethodGatewayHeartbeat, &status)
 			if err == nil {
 				blobs.SetWriteWeights(reply.WriteWeights)
+			} else if heartbeatCtx.Err() == nil {
+				errorLog.Do(func() { config.Logger.Warn("heartbeat failed", "error", err) })
 			}
 		})
 	})

@@ -1,9 +1,11 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -47,6 +49,12 @@ func TestEveryRoleAndCommandRefusesAnotherClusterID(t *testing.T) {
 			return nil
 		})
 	}
+	harness.WaitUntil(t, func() error {
+		if !strings.Contains(cluster.ReadLog("gateway-1"), refusal) {
+			return errors.New("the log of gateway-1 does not name the cause")
+		}
+		return nil
+	})
 	cluster.WaitForState("data-3", "down")
 
 	cluster.SetArguments("meta-2", otherID)
@@ -58,4 +66,20 @@ func TestEveryRoleAndCommandRefusesAnotherClusterID(t *testing.T) {
 	cluster.Start("meta-1")
 	cluster.WaitForExit("meta-1")
 	require.Contains(t, cluster.ReadLog("meta-1"), refusal)
+}
+
+// The empty metadata nodes have no ID, so only the command knows which cluster the operator means.
+func TestRestoreRefusesTheBackupOfAnotherClusterID(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	backup := filepath.Join(t.TempDir(), "backup")
+	cluster.Run("backup", backup)
+	cluster.WaitUntilRecoverable()
+	cluster.SetArguments("meta-1", "--cluster-id=")
+	cluster.WipeMetadata()
+	for _, command := range [][]string{{"restore", "--accept-loss", backup}, {"restore", backup}, {"restore"}} {
+		result := cluster.TryRun(append(command, "--cluster-id=00000000000000ab")...)
+		require.Contains(t, result.Stderr, "--cluster-id is 00000000000000ab", command)
+	}
+	require.Contains(t, cluster.Run("restore"), "Restored the exact index")
 }

@@ -47,6 +47,8 @@ type RestoreRequest struct {
 	AcceptsLoss bool `cbor:"540,keyasint,omitempty"`
 	// AreFormerMembersStopped is the operator's word for the members of the lost group that do not answer.
 	AreFormerMembersStopped bool `cbor:"541,keyasint,omitempty"`
+	// Cluster, unless zero, is the only cluster whose backup and data nodes may be used.
+	Cluster model.ClusterID `cbor:"660,keyasint,omitempty"`
 }
 
 // RestoreResponse describes a completed restore.

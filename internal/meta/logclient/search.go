@@ -73,7 +73,8 @@ func (f Finder) runSearch(ctx context.Context, finalPhase commit.Phase) (*recove
 
 func describeFailure(ctx context.Context, search *commit.Search) error {
 	if search.GetEnd() == nil {
-		return model.Errorf(model.CodeNotFound, "no data node has reported a recovery log: %w", ctx.Err())
+		return model.Errorf(model.CodeNotFound,
+			"no data node has reported a recovery log, which begins only with format 5: %w", ctx.Err())
 	}
 	return model.Errorf(model.CodeUnavailable, "the end of the recovery log may be on silent log nodes (%s): %w",
 		strings.Join(search.ListSilentNodes(), ", "), ctx.Err())

@@ -1,6 +1,7 @@
 package metanode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,7 +105,11 @@ func (r *restorer) stageState(
 	progressLog := rate.Sometimes{Interval: restoreLogInterval}
 	source := restore.Source{
 		Backup: archive.Source{Directory: request.Directory}, AcceptsLoss: request.AcceptsLoss,
-		Transport: transport, ListDisks: r.listDisks, CheckCluster: r.clientConfig.Credentials.CheckCluster,
+		Transport: transport, ListDisks: r.listDisks,
+		CheckCluster: func(cluster model.ClusterID) error {
+			own := r.clientConfig.Credentials
+			return cmp.Or(own.CheckCluster(cluster), own.ForCluster(request.Cluster).CheckCluster(cluster))
+		},
 		CheckEnd: func(ctx context.Context, end *recoverylog.FrameHeader) error {
 			return r.group.CheckFormerMembers(ctx, end.Members, request.AreFormerMembersStopped)
 		},

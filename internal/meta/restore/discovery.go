@@ -85,12 +85,18 @@ func (r *rebuild) waitForCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	for r.cluster == 0 {
-		announced := slices.DeleteFunc(slices.Clone(r.ListDisks()),
-			func(disk wire.DiskAnnouncement) bool { return r.CheckCluster(disk.Cluster) != nil })
+		var refusal error
+		announced := slices.DeleteFunc(slices.Clone(r.ListDisks()), func(disk wire.DiskAnnouncement) bool {
+			err := r.CheckCluster(disk.Cluster)
+			if err != nil {
+				refusal = fmt.Errorf("data node at %s: %w", disk.Address, err)
+			}
+			return err != nil
+		})
 		if len(announced) == 0 {
 			if wait.Sleep(ctx, pollInterval) != nil {
-				return errors.New("no data node of the cluster has contacted the first metadata node; " +
-					"start the data nodes with its address in --meta")
+				return errors.Join(errors.New("no data node of the cluster has contacted the first metadata node; "+
+					"start the data nodes with its address in --meta"), refusal)
 			}
 			continue
 		}
