@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -33,6 +34,10 @@ type faultyLink struct {
 	stallMutex sync.RWMutex
 	// chunkCount counts the reads in both directions, and writeChunkCount those from nginx that select no gateway.
 	connectionCount, chunkCount, writeChunkCount atomic.Int64
+	// writeByteCount sums the sizes of the latter.
+	writeByteCount atomic.Int64
+	// unanswered has each connection on which the gateway has sent nothing since nginx's last bytes.
+	unanswered sync.Map
 }
 
 // startNginxWithFaultyLink has completed a write, so that nginx reuses its connections. A body of 250,000 bytes
@@ -82,13 +87,16 @@ func (l *faultyLink) relayConnection(ctx context.Context, nginx net.Conn) {
 	}
 	context.AfterFunc(ctx, func() { _ = gateway.Close() })
 	go l.copyChunks(gateway, nginx, func(chunk []byte) {
+		l.unanswered.Store(nginx, true)
 		if !bytes.Contains(chunk, []byte(proxy.SelectionHeader)) {
 			l.writeChunkCount.Add(1)
+			l.writeByteCount.Add(int64(len(chunk)))
 			l.stallMutex.RLock()
 			defer l.stallMutex.RUnlock()
 		}
 	})
-	l.copyChunks(nginx, gateway, func([]byte) {})
+	l.copyChunks(nginx, gateway, func([]byte) { l.unanswered.Delete(nginx) })
+	l.unanswered.Delete(nginx)
 }
 
 // copyChunks goes on after a failed write, which would reveal a close.
@@ -104,11 +112,20 @@ func (l *faultyLink) copyChunks(destination io.Writer, source io.Reader, delay f
 	}
 }
 
-// waitUntilIdle returns once the link has carried nothing for longer than a commit takes.
-func (l *faultyLink) waitUntilIdle() {
-	for lastCount := int64(-1); lastCount != l.chunkCount.Load(); time.Sleep(500 * time.Millisecond) {
-		lastCount = l.chunkCount.Load()
-	}
+// waitUntilIdle returns once the gateway has answered every request, however long its commit takes, and nginx has
+// had 500 ms to send another.
+func (l *faultyLink) waitUntilIdle(t *testing.T) {
+	harness.WaitUntil(t, func() error {
+		count := l.chunkCount.Load()
+		time.Sleep(500 * time.Millisecond)
+		for range l.unanswered.Range {
+			return errors.New("the gateway has not answered a request")
+		}
+		if count != l.chunkCount.Load() {
+			return errors.New("the link still carries bytes")
+		}
+		return nil
+	})
 }
 
 // sendAndAwait writes text to connection, and returns when counter has risen by increase.
@@ -188,7 +205,8 @@ func TestNginxDropsAnUploadAbandonedDuringALinkStall(t *testing.T) {
 	setup.abandonUpload(link, c.formatUploadHeader(), 250_000, func() {})
 	setup.awaitEventLoop()
 	link.stallMutex.Unlock()
-	link.waitUntilIdle()
+	link.waitUntilIdle(t)
+	require.Greater(t, link.writeByteCount.Load(), int64(250_000), "a truncated body would fail by itself")
 	c.send("HEAD", "key", "").expectStatus(404)
 }
 
@@ -203,7 +221,7 @@ func TestNginxDropsAnUploadAbandonedDuringItsPause(t *testing.T) {
 	var resume func()
 	setup.abandonUpload(link, c.formatUploadHeader(), 1000, func() { resume = setup.pauseProxy() })
 	resume()
-	link.waitUntilIdle()
+	link.waitUntilIdle(t)
 	c.send("HEAD", "key", "").expectStatus(404)
 }
 
@@ -219,7 +237,7 @@ func abandonSmallHTTPSUpload(setup proxySetup, link *faultyLink, c client, befor
 	require.NoError(setup.t, err)
 	require.NoError(setup.t, connection.NetConn().Close())
 	resume()
-	link.waitUntilIdle()
+	link.waitUntilIdle(setup.t)
 }
 
 func TestNginxDropsASmallHTTPSUploadAbandonedDuringItsPause(t *testing.T) {
@@ -244,7 +262,7 @@ func TestNginxDropsAnAbandonedWriteWithoutABody(t *testing.T) {
 		setup.awaitEventLoop()
 		c.send("PUT", "key", "new").expectStatus(200)
 		link.stallMutex.Unlock()
-		link.waitUntilIdle()
+		link.waitUntilIdle(t)
 		c.send("GET", "key", "").expectBody("new")
 	}
 }
