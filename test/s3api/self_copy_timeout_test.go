@@ -18,7 +18,7 @@ func TestSelfCopyMovesNoBytes(t *testing.T) {
 	c.cluster.Pause(owner)
 	defer c.cluster.Resume(owner)
 
-	c.send("PUT", "key", "", c.formatSourceHeader("key"), "X-Amz-Metadata-Directive: REPLACE", "Content-Type: video/mp4").
-		expectStatus(200)
+	c.send("PUT", "key", "", c.formatSourceHeader("key"), "X-Amz-Metadata-Directive: REPLACE",
+		"Content-Type: video/mp4").expectStatus(200)
 	c.send("PUT", "large", "", c.formatSourceHeader("large"), "X-Amz-Metadata-Directive: REPLACE").expectStatus(200)
 }

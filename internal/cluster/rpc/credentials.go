@@ -72,7 +72,7 @@ func LoadCredentials(path string) (*Credentials, error) {
 // validateSecret refuses a title or a comment in another syntax, which anyone could guess. No error shows the secret.
 func validateSecret(secret string) error {
 	if strings.ContainsFunc(secret, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return errors.New("a secret is printable ASCII without spaces, and a comment has its own line and starts with #")
+		return errors.New("a secret is printable ASCII without spaces, and a comment is a line that starts with #")
 	}
 	if len(secret) < minSecretLength {
 		return fmt.Errorf("a secret has %d characters, and the minimum is %d", len(secret), minSecretLength)

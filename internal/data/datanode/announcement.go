@@ -18,7 +18,9 @@ func (n *node) announceDisk(ctx context.Context) {
 		if cluster == 0 || (answeredAt != nil && time.Since(*answeredAt) < wire.AnnouncementDelay) {
 			return
 		}
-		announcement := &wire.DiskAnnouncement{Cluster: cluster, Disk: n.registration.Disk, Address: n.registration.Address}
+		announcement := &wire.DiskAnnouncement{
+			Cluster: cluster, Disk: n.registration.Disk, Address: n.registration.Address,
+		}
 		ctx, cancel := context.WithTimeout(ctx, wire.AnnouncementDelay)
 		defer cancel()
 		var calls sync.WaitGroup

@@ -169,7 +169,8 @@ func (c *Cache) OfferOldBlob(ref model.BlobRef, data *buffer.Buffer) {
 func (c *Cache) queueWrite(ref model.BlobRef, data *buffer.Buffer) {
 	length := computeRecordLength(ref)
 	// One blob must not displace most of a tiny cache, and no client reads the recovery log.
-	if c.statistics.Failure != nil || ref.Size == 0 || int64(length) > c.config.SizeBytes/4 || ref.ID.IsOfRecoveryLog() {
+	if c.statistics.Failure != nil || ref.Size == 0 || int64(length) > c.config.SizeBytes/4 ||
+		ref.ID.IsOfRecoveryLog() {
 		return
 	}
 	if len(c.writes) == cap(c.writes) || c.queuedWriteBytes+int64(ref.Size) > c.getBufferBytes() ||
