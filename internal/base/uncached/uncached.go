@@ -23,21 +23,25 @@ func (d directFS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 	if err != nil || file.Fd() == vfs.InvalidFd {
 		return file, err
 	}
-	return &directFile{
-		File: file, medium: NewReader(file, MeasureGeometry(file)), window: make([]byte, 0, windowBytes),
-	}, nil
+	return newDirectFile(file, NewReader(file, MeasureGeometry(file))), nil
 }
 
-// directFile serves reads of any size and offset from an aligned window of the file.
+func newDirectFile(file vfs.File, medium io.ReaderAt) *directFile {
+	return &directFile{File: file, medium: medium, window: make([]byte, 0, windowBytes), windowOffset: -1}
+}
+
+// directFile serves reads of any size and offset from an aligned window of a file that does not change.
 type directFile struct {
 	vfs.File
-	medium *Reader
+	medium io.ReaderAt
 	// readOffset is the position of Read.
 	readOffset int64
 
 	mutex        sync.Mutex
 	window       []byte
 	windowOffset int64
+	// isWindowUnreadable sends each read to the medium, because one bad sector must not hide its neighbours.
+	isWindowUnreadable bool
 }
 
 func (f *directFile) Read(destination []byte) (int, error) {
@@ -51,30 +55,24 @@ func (f *directFile) ReadAt(destination []byte, offset int64) (count int, err er
 	defer f.mutex.Unlock()
 	for count < len(destination) {
 		position := offset + int64(count)
-		if !f.isInWindow(position) {
-			if err := f.moveWindow(position); err != nil {
-				return count, err
-			}
+		f.moveWindow(position - position%windowBytes)
+		if f.isWindowUnreadable {
+			restCount, err := f.medium.ReadAt(destination[count:], position)
+			return count + restCount, err
+		}
+		if position >= f.windowOffset+int64(len(f.window)) {
+			return count, io.EOF
 		}
 		count += copy(destination[count:], f.window[position-f.windowOffset:])
 	}
 	return count, nil
 }
 
-func (f *directFile) isInWindow(position int64) bool {
-	return position >= f.windowOffset && position < f.windowOffset+int64(len(f.window))
-}
-
-// moveWindow reads the window that holds position, or returns io.EOF.
-func (f *directFile) moveWindow(position int64) error {
-	f.window, f.windowOffset = f.window[:0], position-position%windowBytes
-	count, err := f.medium.ReadAt(f.window[:windowBytes], f.windowOffset)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return err
+// moveWindow reads the window at offset, unless that is the present one.
+func (f *directFile) moveWindow(offset int64) {
+	if offset != f.windowOffset {
+		count, err := f.medium.ReadAt(f.window[:windowBytes], offset)
+		f.window, f.windowOffset = f.window[:count], offset
+		f.isWindowUnreadable = err != nil && !errors.Is(err, io.EOF)
 	}
-	f.window = f.window[:count]
-	if !f.isInWindow(position) {
-		return io.EOF
-	}
-	return nil
 }
