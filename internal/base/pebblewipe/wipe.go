@@ -112,10 +112,10 @@ func (e *Eraser) RunStep(ctx context.Context, database *pebble.DB, cursor Cursor
 		return cursor, nil
 	}
 	end, err := e.findChunkEnd(database, cursor.NextKey)
-	if err == nil {
-		err = compactChunk(ctx, database, cursor.NextKey, end)
-	}
 	if err != nil {
+		return cursor, err
+	}
+	if isErased, err := compactChunk(ctx, database, cursor.NextKey, end); !isErased {
 		return cursor, err
 	}
 	return Cursor{NextKey: end}, nil
@@ -139,30 +139,61 @@ func (e *Eraser) findChunkEnd(database *pebble.DB, start []byte) ([]byte, error)
 	return endKey, nil
 }
 
-func compactChunk(ctx context.Context, database *pebble.DB, start, end []byte) error {
+// compactChunk reports whether the tables that had dead rows are gone. The probes repeat the names of deleted keys,
+// and a snapshot that opens meanwhile keeps them.
+func compactChunk(ctx context.Context, database *pebble.DB, start, end []byte) (isErased bool, err error) {
+	tables, err := compactRange(ctx, database, start, end)
+	var probes [][]byte
+	for _, table := range tables {
+		probes = append(probes, listProbeKeys(table)...)
+	}
+	if err != nil || len(probes) == 0 {
+		return err == nil, err
+	}
+	for _, probe := range probes {
+		if err := database.Delete(probe, pebble.NoSync); err != nil {
+			return false, err
+		}
+	}
+	start, end = slices.MinFunc(probes, bytes.Compare), slices.MaxFunc(probes, bytes.Compare)
+	tables, err = compactRange(ctx, database, start, append(slices.Clip(end), 0))
+	hasProbe := func(table pebble.SSTableInfo) bool {
+		return slices.ContainsFunc(probes, func(probe []byte) bool {
+			return bytes.Compare(table.Smallest.UserKey, probe) <= 0 && bytes.Compare(probe, table.Largest.UserKey) <= 0
+		})
+	}
+	return err == nil && !slices.ContainsFunc(tables, hasProbe), err
+}
+
+// compactRange returns the tables of the last level from start to end that have dead rows after a compaction.
+func compactRange(ctx context.Context, database *pebble.DB, start, end []byte) ([]pebble.SSTableInfo, error) {
 	if err := database.Compact(ctx, start, end, false); err != nil {
-		return err
+		return nil, err
 	}
 	levels, err := database.SSTables(pebble.WithProperties(),
 		pebble.WithKeyRangeFilter(append([]byte{}, start...), append(slices.Clip(end), 0)))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	hasProbe := false
-	for _, table := range levels[len(levels)-1] {
-		// A table of one key has no room for a probe. Pebble drops it by itself if that key is deleted.
-		if table.Properties.NumDeletions > 0 || table.Properties.SnapshotPinnedKeys > 0 {
-			probe := buildProbeKey(table.Smallest.UserKey)
-			start = slices.MinFunc([][]byte{start, probe}, bytes.Compare)
-			end = slices.MaxFunc([][]byte{end, probe}, bytes.Compare)
-			hasProbe = true
-			err = errors.Join(err, database.Delete(probe, pebble.NoSync))
-		}
+	return slices.DeleteFunc(levels[len(levels)-1], func(table pebble.SSTableInfo) bool {
+		return table.Properties.NumDeletions == 0 && table.Properties.SnapshotPinnedKeys == 0
+	}), nil
+}
+
+// listProbeKeys returns keys whose tombstones overlap table. One without room for a probe gets one on each side.
+func listProbeKeys(table pebble.SSTableInfo) [][]byte {
+	key := table.Smallest.UserKey
+	following := buildProbeKey(key)
+	if bytes.Compare(following, table.Largest.UserKey) < 0 {
+		return [][]byte{following}
 	}
-	if err != nil || !hasProbe {
-		return err
+	stem := bytes.TrimRight(key, "\x00")
+	if len(stem) == 0 {
+		return nil // It is the probe of replaceLogs.
 	}
-	return database.Compact(ctx, start, end, false)
+	preceding := slices.Concat(stem, bytes.Repeat([]byte{0xff}, probeSuffixSize))
+	preceding[len(stem)-1]--
+	return [][]byte{preceding, following}
 }
 
 // buildProbeKey returns a key that sorts between key and every greater key that exists.

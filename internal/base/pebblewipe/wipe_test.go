@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -86,4 +87,45 @@ func TestPassLeavesNoDeadRowInAnyFile(t *testing.T) {
 		require.NoError(t, database.Close())
 		require.Empty(t, listFilesWithDeadRows(t, directory), "seed %d", seed)
 	}
+}
+
+// openWithoutCompactions returns a database that is like one whose compactions are all busy with other tables.
+func openWithoutCompactions(t *testing.T, listener *pebble.EventListener) (*pebble.DB, *Eraser) {
+	options := &pebble.Options{FS: vfs.Default, DisableAutomaticCompactions: true, EventListener: listener}
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	eraser := Configure(options, t.TempDir())
+	database, err := pebble.Open(eraser.directory, options)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, database.Close()) })
+	return database, eraser
+}
+
+func requireErased(t *testing.T, database *pebble.DB, eraser *Eraser, cursor Cursor) {
+	for err := error(nil); !cursor.IsDone; require.NoError(t, err) {
+		cursor, err = eraser.RunStep(t.Context(), database, cursor)
+	}
+	require.Empty(t, listFilesWithDeadRows(t, eraser.directory))
+}
+
+func TestPassErasesATableOfOneKey(t *testing.T) {
+	for _, key := range []string{"dead-key", "dead-key\x00\x00", "dead-key\x01"} {
+		database, eraser := openWithoutCompactions(t, nil)
+		require.NoError(t, database.Delete([]byte(key), pebble.NoSync))
+		requireErased(t, database, eraser, Cursor{})
+	}
+}
+
+func TestSnapshotThatOpensDuringAStepKeepsNoProbe(t *testing.T) {
+	var database *pebble.DB
+	var openOnce sync.Once
+	snapshots := make(chan *pebble.Snapshot, 1)
+	database, eraser := openWithoutCompactions(t, &pebble.EventListener{TableCreated: func(pebble.TableCreateInfo) {
+		openOnce.Do(func() { snapshots <- database.NewSnapshot() })
+	}})
+	require.NoError(t, database.Delete([]byte("dead-key"), pebble.NoSync))
+	require.NoError(t, database.Set([]byte("live-key"), nil, pebble.NoSync))
+	cursor, err := eraser.RunStep(t.Context(), database, Cursor{})
+	require.NoError(t, err)
+	require.NoError(t, (<-snapshots).Close())
+	requireErased(t, database, eraser, cursor)
 }
