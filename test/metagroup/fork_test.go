@@ -155,6 +155,7 @@ func TestRollbackAfterAWrongConfirmationIsRestored(t *testing.T) {
 	cluster.Start(metaNames...)
 	cluster.WaitForReadiness(metaNames...)
 	cluster.Run("member", "confirm")
+	require.Contains(t, cluster.TryRun("status").Stdout, "may have lost changes")
 	// The new branch becomes longer than the lost one.
 	client := cluster.ConnectMetadata()
 	for range max(60, lostState.Index) {

@@ -11,23 +11,20 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
-// waitForLogNodes waits until the recovery log has count log nodes, and has stored a commit on them.
+// waitForLogNodes waits until the recovery log has moved to count log nodes.
 func waitForLogNodes(t *testing.T, cluster *harness.Cluster, count int) {
 	t.Helper()
-	cluster.WaitUntilSettled()
-	harness.WaitUntil(t, func() error {
-		for _, name := range cluster.ListNames(harness.RoleMeta) {
-			if strings.Contains(cluster.ReadLog(name), "log nodes changed") {
-				return nil
-			}
+	cluster.WaitForStatus(func(status *statusapi.Status) error {
+		if nodes := status.LogNodes; nodes == nil || len(nodes.Nodes) != count || nodes.IsChanging {
+			return fmt.Errorf("the log nodes are %v, expected %d", nodes, count)
 		}
-		return fmt.Errorf("no %d", count)
+		return nil
 	})
-	time.Sleep(time.Second)
-	cluster.Run("background", "resume")
+	cluster.CreateBucket("after-the-change")
 }
 
 // waitForRefusal waits until the leader has noticed the loss of its write quorum. It changes no object.

@@ -213,6 +213,8 @@ type SettingsStatus struct {
 	BackgroundPaused         bool    `json:"background_paused"`
 	CollectionEnabled        bool    `json:"collection_enabled"`
 	IndexFull                bool    `json:"index_full"`
+	// HasPossibleLoss means that `member confirm` has ended a cold start, and collection has not been on since.
+	HasPossibleLoss bool `json:"possible_loss"`
 	// NeedsSalvage means that the index was restored and collection has not been on since.
 	NeedsSalvage bool `json:"needs_salvage"`
 	// IsClosed means that S3 requests are refused until an operator opens the restored cluster.

@@ -223,7 +223,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	} {
 		background.Go(func() { run(ctx) })
 	}
-	background.Go(func() { wait.RunSteps(ctx, nil, n.reconciler.SaveWitness) })
+	background.Go(func() { wait.RunSteps(ctx, nil, n.tail.saveWitness) })
 	served := make(chan error, 1)
 	go func() {
 		served <- server.Serve(listener)

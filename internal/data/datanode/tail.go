@@ -59,6 +59,8 @@ type tailServer struct {
 	hasLogDirectory bool
 	// slot keeps all requests but one from waiting for a stalled disk. The others end when their senders give up.
 	slot *semaphore.Weighted
+	// hasNewFrame is set by each accepted frame, and cleared by saveWitness.
+	hasNewFrame atomic.Bool
 	// release is wire.HeartbeatReply.TailRelease of the last reply.
 	release atomic.Pointer[recoverylog.Position]
 }
@@ -149,7 +151,21 @@ func (s *tailServer) appendFrame(request *wire.AppendFrameRequest) (*wire.TailSt
 			return nil, model.Errorf(model.CodeUnavailable, "the frame's data key is not on this disk: %v", err)
 		}
 	}
-	return s.file.Append(request)
+	state, err := s.file.Append(request)
+	if err == nil && state.PromisedEpoch == request.Frame.Header.Epoch {
+		s.hasNewFrame.Store(true)
+	}
+	return state, err
+}
+
+// saveWitness is reconcile.Reconciler.SaveWitness, except while frames arrive. restoreWitness reads those, and one
+// more sync in each second would take 2% of a hard disk's time.
+func (s *tailServer) saveWitness() time.Duration {
+	saved := s.node.reconciler.GetSavedCheckpoint().Witness
+	if s.hasNewFrame.Swap(false) && saved.Group == s.node.meta.GetState().Witness.Group {
+		return time.Second
+	}
+	return s.node.reconciler.SaveWitness()
 }
 
 // run sizes the file, and erases the frames that are no longer needed.

@@ -120,7 +120,13 @@ func adviseOnSettings(status *statusapi.Status) (all []statusapi.Advice) {
 			Remedy:  "resume it", Command: "photostore background resume", DelaysMoves: true,
 		})
 	}
-	if !status.Settings.CollectionEnabled && !status.Settings.NeedsSalvage {
+	if status.Settings.HasPossibleLoss {
+		all = append(all, statusapi.Advice{
+			Problem: "the index may have lost changes, because `member confirm` has ended a cold start",
+			Remedy:  "start the data nodes that were silent, or give them up, and then turn garbage collection on",
+			Command: "photostore collection on",
+		})
+	} else if !status.Settings.CollectionEnabled && !status.Settings.NeedsSalvage {
 		all = append(all, statusapi.Advice{
 			Problem: "garbage collection is off, so no space is reclaimed",
 			Remedy:  "turn it on",

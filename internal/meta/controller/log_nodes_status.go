@@ -65,15 +65,17 @@ func adviseOnLogNodes(status *statusapi.Status) (all []statusapi.Advice) {
 	log := status.LogNodes
 	consequence := fmt.Sprintf("the recovery log tolerates %d more failures instead of %d",
 		min(log.WriteFailuresTolerated, log.RestartFailuresTolerated), log.ExpectedFailuresTolerated)
+	remedy, command := "start them again; retire those that are lost for good", ""
 	switch {
 	case lacksLogQuorum(status):
 		consequence = "no change can be acknowledged"
+		remedy, command = "start them again, or continue without them", "photostore member confirm"
 	case log.RestartFailuresTolerated < 0:
 		consequence = "after a restart of most metadata nodes, the cluster would wait for these nodes"
 	}
 	return append(all, statusapi.Advice{
 		Problem: fmt.Sprintf("%s: log node down, so %s", formatNames(downNames), consequence),
-		Remedy:  "start them again; retire those that are lost for good",
+		Remedy:  remedy, Command: command,
 	})
 }
 

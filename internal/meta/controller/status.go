@@ -37,6 +37,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 			BackgroundBytesPerSecond: settings.BackgroundBytesPerSecond, BackgroundPaused: settings.BackgroundPaused,
 			CollectionEnabled: settings.CollectionEnabled, IndexFull: settings.IndexFull,
 			NeedsSalvage: settings.NeedsSalvage(view.State.Lineage), IsClosed: settings.IsClosed,
+			HasPossibleLoss: settings.PossibleLossAt != 0,
 		},
 		DataNodes: []statusapi.DataNodeStatus{},
 		MetaNodes: []statusapi.MetaNodeStatus{},
