@@ -37,7 +37,8 @@ func waitUntilSuperseded(t *testing.T, cluster *harness.Cluster, names ...string
 
 func waitForFenceState(t *testing.T, cluster *harness.Cluster, isSuperseded bool, names ...string) {
 	t.Helper()
-	waitForReports(t, cluster, names, func(report *wire.MemberReport) bool { return report.Fence.IsSuperseded == isSuperseded })
+	waitForReports(t, cluster, names,
+		func(report *wire.MemberReport) bool { return report.Fence.IsSuperseded == isSuperseded })
 }
 
 func TestMajorityThatReturnsAfterARestoreFencesItself(t *testing.T) {

@@ -67,7 +67,7 @@ type Config struct {
 	ReadClock func() time.Time
 	Random    *rand.Rand
 	Logger    *slog.Logger
-	// StampBatch returns what to propose for the batch of a wire.CommitRequest in the given term, or the reason to refuse it.
+	// StampBatch returns what to propose in term for the batch of a wire.CommitRequest, or the reason for a refusal.
 	StampBatch func(term uint64, batch []byte, clientTime int64) ([]byte, error)
 }
 

@@ -56,7 +56,8 @@ func (l *leadership) startFrame() {
 			})
 		},
 		complete: func() {
-			w.needsFrame = w.stored.Index < uint64(logNodes.ChangedAt) && header.Last.Index >= uint64(logNodes.ChangedAt)
+			changedAt := uint64(logNodes.ChangedAt)
+			w.needsFrame = w.stored.Index < changedAt && header.Last.Index >= changedAt
 			w.stored, l.progress.Epoch, l.progress.Stored = header.Last, w.epoch, header.Last
 			c.storedHeader.Store(&header)
 			c.adoptStored(header.Last)

@@ -39,7 +39,8 @@ func (c *Core) ConfirmLog(done func(error)) {
 			Version: indexcmd.SelectBatchVersion(commands), Cluster: state.Cluster, Lineage: state.Lineage,
 			Generation: state.Generation, KnownIndex: state.Index, Commands: commands,
 		}
-		c.Commit(&wire.CommitRequest{Batch: codec.Marshal(batch), IsInternal: true}, func(_ *wire.CommitResponse, err error) {
+		request := &wire.CommitRequest{Batch: codec.Marshal(batch), IsInternal: true}
+		c.Commit(request, func(_ *wire.CommitResponse, err error) {
 			if changedAt := c.getLogNodes().ChangedAt; err == nil && changedAt != 0 && changedAt <= state.Index {
 				err = model.Errorf(model.CodeUnavailable, "the index has kept its log nodes")
 			}

@@ -108,7 +108,8 @@ func (c *Core) FinishHeartbeat(request *wire.HeartbeatRequest, reply *wire.Heart
 	lastChange := min(max(changes.GetControlChange(), changes.GetConfigChange()), appliedIndex)
 	c.AwaitStored(lastChange, placementTimeout, func(err error) {
 		if err != nil && request.AssignmentEpoch == 0 {
-			*reply = wire.HeartbeatReply{State: c.DescribeState(reply.State), Interval: reply.Interval, IsWithheld: true}
+			state := c.DescribeState(reply.State)
+			*reply = wire.HeartbeatReply{State: state, Interval: reply.Interval, IsWithheld: true}
 			c.AwaitStored(0, placementTimeout, done)
 			return
 		}

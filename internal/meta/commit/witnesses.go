@@ -48,7 +48,8 @@ func (c *Core) advanceWitnesses() bool {
 		w.sender.advance()
 	default:
 		state := c.config.Index.GetState()
-		state.Index, state.Witness, state.Leader, state.Members = witness.Index, witness, c.status.Leader, c.status.Members
+		state.Index, state.Witness = witness.Index, witness
+		state.Leader, state.Members = c.status.Leader, c.status.Members
 		w.sender.startDelivery(&delivery{
 			nodes: w.nodes,
 			send: func(_ recoverylog.Node, address string, done func(error)) {
@@ -97,7 +98,8 @@ func buildWitnessSet(placementMap *ring.Map, isSelected func(*ring.Node) bool) (
 				})
 			}
 		}
-		if slices.ContainsFunc(set.Nodes, func(node recoverylog.Node) bool { return node.Domain != set.Nodes[0].Domain }) {
+		isInOtherDomain := func(node recoverylog.Node) bool { return node.Domain != set.Nodes[0].Domain }
+		if slices.ContainsFunc(set.Nodes, isInOtherDomain) {
 			break
 		}
 	}

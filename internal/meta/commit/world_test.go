@@ -125,7 +125,8 @@ func (w *world) startGroup(log []entry) *group {
 	}
 	for _, address := range addresses {
 		m := &member{world: w, group: g, address: address, changes: new(quorumread.ChangeTable)}
-		m.status.Members, m.status.Voters, m.status.IsInitialized, m.status.Witness.Group = addresses, addresses, true, g.id
+		m.status.Members, m.status.Voters = addresses, addresses
+		m.status.IsInitialized, m.status.Witness.Group = true, g.id
 		g.members = append(g.members, m)
 		m.restart()
 	}
@@ -219,7 +220,9 @@ func (m *member) ReadEntries(after, through, _ uint64) (entries []model.LogEntry
 }
 
 func (m *member) GetState() indexquery.State {
-	return indexquery.State{Cluster: testCluster, Index: m.status.Witness.Index, Format: model.Format5, SealingKey: testKey.ID}
+	return indexquery.State{
+		Cluster: testCluster, Index: m.status.Witness.Index, Format: model.Format5, SealingKey: testKey.ID,
+	}
 }
 
 func (m *member) GetLogNodes() (*indexcmd.LogNodes, model.LogIndex) {
@@ -234,7 +237,8 @@ func hasPrefix(log, prefix []entry) bool {
 // recordShown checks the invariant: of any two logs that responses have depended on, one continues the other.
 func (w *world) recordShown(log []entry) {
 	if len(log) > 0 && !hasPrefix(w.shown, log) {
-		require.True(w.t, hasPrefix(log, w.shown), "a response shows %v, after %v", log[len(log)-1].id, w.shown[len(w.shown)-1].id)
+		require.True(w.t, hasPrefix(log, w.shown), "a response shows %v, after %v",
+			log[len(log)-1].id, w.shown[len(w.shown)-1].id)
 		w.shown = log
 	}
 }
@@ -357,8 +361,8 @@ func (w *world) run(duration time.Duration, groups ...*group) {
 			}
 		}
 		isDeliverable := func(call pendingCall) bool { t := w.findTail(call.Address); return t == nil || !t.isFrozen }
-		for index := slices.IndexFunc(w.calls, isDeliverable); index >= 0; index = slices.IndexFunc(w.calls, isDeliverable) {
-			w.deliverCall(index, false, false)
+		for slices.ContainsFunc(w.calls, isDeliverable) {
+			w.deliverCall(slices.IndexFunc(w.calls, isDeliverable), false, false)
 		}
 		if !w.now.Before(end) {
 			return

@@ -45,7 +45,8 @@ func NewNetwork(ctx context.Context, transport *rpc.Client) commit.Network {
 }
 
 func startCall[Request, Response any](
-	ctx context.Context, transport *rpc.Client, method rpc.Method[Request, Response], request *Request, call commit.Call,
+	ctx context.Context, transport *rpc.Client, method rpc.Method[Request, Response], request *Request,
+	call commit.Call,
 ) {
 	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 	routeCheck := time.AfterFunc(routeCheckDelay, func() { transport.CheckRoute(call.Address) })

@@ -22,7 +22,8 @@ func (n *node) startCommitCore(address string, transport *rpc.Client) (stop func
 	ctx, stop := context.WithCancel(context.Background())
 	// The other members may reach a data node from which this one is cut off (promise P6).
 	transport.UseRelays(func(string) []string {
-		return slices.DeleteFunc(slices.Clone(n.group.GetStatus().Members), func(member string) bool { return member == address })
+		members := slices.Clone(n.group.GetStatus().Members)
+		return slices.DeleteFunc(members, func(member string) bool { return member == address })
 	})
 	n.commits = commit.New(commit.Config{
 		Address: address, Member: n.group, Storage: n.group.GetStorage(), Index: n.index,
@@ -36,9 +37,10 @@ func (n *node) startCommitCore(address string, transport *rpc.Client) (stop func
 			n.commits.HandleProgress(progress)
 			responder.Respond(nil, nil, nil)
 		})
-	wire.MethodGetProgress.Handle(n.server, func(_ context.Context, request *wire.ProgressRequest) (*wire.LogProgress, error) {
-		return n.commits.GetProgress(request)
-	})
+	wire.MethodGetProgress.Handle(n.server,
+		func(_ context.Context, request *wire.ProgressRequest) (*wire.LogProgress, error) {
+			return n.commits.GetProgress(request)
+		})
 	wire.MethodGetConfirmation.Handle(n.server, func(_ context.Context, term *uint64) (*model.Witness, error) {
 		return n.commits.GetOldConfirmation(*term)
 	})

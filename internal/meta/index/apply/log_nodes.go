@@ -26,7 +26,8 @@ func (t *Transaction) setLogNodes(command *indexcmd.SetLogNodes) error {
 func (t *Transaction) resetLogNodes(command *indexcmd.ResetLogNodes) {
 	t.storeLogNodes(indexcmd.LogNodes{})
 	if command.MayHaveLostChanges {
-		t.Settings.PossibleLossAt, t.Settings.MayLackDisks, t.Settings.CollectionEnabled = max(t.batch.time, 1), true, false
+		t.Settings.PossibleLossAt, t.Settings.MayLackDisks = max(t.batch.time, 1), true
+		t.Settings.CollectionEnabled = false
 	}
 }
 
