@@ -1,8 +1,10 @@
 package commit
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
@@ -11,8 +13,12 @@ import (
 	"photostore/internal/meta/consensus/replica"
 )
 
-// maxFrameBytes bounds the entries of a frame, unless a single one is larger.
-const maxFrameBytes = 2 << 20
+const (
+	// maxFrameBytes bounds the entries of a frame, unless a single one is larger.
+	maxFrameBytes = 2 << 20
+	// idleFrameDelay lets the entries for which nobody waits on the leader share the frame of the next commit.
+	idleFrameDelay = 50 * time.Millisecond
+)
 
 // frameWriter is a leader's position in one epoch.
 type frameWriter struct {
@@ -21,6 +27,8 @@ type frameWriter struct {
 	stored model.EntryID
 	// needsFrame asks for a frame even without entries. After it, a search needs only the present log nodes.
 	needsFrame bool
+	// dueAt is zero, or when the next frame starts although nobody waits for it.
+	dueAt time.Time
 	// acknowledged holds the end of the newest frame that each node has synced for this writer.
 	acknowledged map[recoverylog.TailID]uint64
 }
@@ -35,6 +43,13 @@ func (l *leadership) startFrame() {
 	if w == nil || l.sender.current != nil || (w.stored.Index >= uint64(c.status.Witness.Index) && !w.needsFrame) {
 		return
 	}
+	isAwaited := func(waiting waiter) bool { return uint64(waiting.index) > w.stored.Index }
+	if now := c.config.ReadClock(); !w.needsFrame && !slices.ContainsFunc(c.waiters, isAwaited) {
+		if w.dueAt = cmp.Or(w.dueAt, now.Add(idleFrameDelay)); now.Before(w.dueAt) {
+			return
+		}
+	}
+	w.dueAt = time.Time{}
 	logNodes := c.getLogNodes()
 	if len(logNodes.Current.Nodes) == 0 || model.LogIndex(w.stored.Index) < getEarliestStart(logNodes) {
 		return // advance drops the epoch.

@@ -12,6 +12,10 @@ import (
 const (
 	// hedgeDelay is the wait after which a delivery calls further nodes, twice as many each time.
 	hedgeDelay = 50 * time.Millisecond
+	// The first wait is hedgeFactor times the nodes' usual latency, if that is longer, because a hedge costs a busy
+	// hard disk a seek.
+	hedgeFactor   = 3
+	maxHedgeDelay = 200 * time.Millisecond
 	// retryDelay follows a failed call to a node.
 	retryDelay = 100 * time.Millisecond
 	// probeInterval is the silence after which a log node is asked for its state.
@@ -116,9 +120,16 @@ func (s *sender) assessQuorum(set recoverylog.NodeSet, needsAnswers bool) (probl
 }
 
 func (s *sender) startDelivery(started *delivery) {
-	started.states, started.hedgeAt = map[recoverylog.TailID]callState{}, s.readClock().Add(hedgeDelay)
+	started.states = map[recoverylog.TailID]callState{}
 	s.current = started
 	s.extendDelivery(1)
+	var latency time.Duration
+	for _, node := range started.nodes.Nodes {
+		if started.states[node.Tail] == callPending {
+			latency = max(latency, s.getPeer(node).latency)
+		}
+	}
+	started.hedgeAt = s.readClock().Add(min(max(hedgeFactor*latency, hedgeDelay), maxHedgeDelay))
 }
 
 // advance completes the current delivery, or starts its calls that are due.

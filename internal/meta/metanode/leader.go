@@ -4,11 +4,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 	"photostore/internal/meta/controller"
 	"photostore/internal/meta/index"
 )
@@ -26,6 +28,8 @@ type leaderTerm struct {
 	// client commits the leader's own commands, by the same path as any other client's. They do not wait for
 	// the recovery log, and are proposed even while that has no write quorum.
 	client *metaclient.Client
+	// maintainedIndex covers the last batch of commitMaintenance.
+	maintainedIndex atomic.Uint64
 }
 
 // runLeaderDuties runs a new controller and a new maintenance planner for each term that this node leads.
@@ -101,15 +105,13 @@ func (n *leaderTerm) runProgressUpdates(ctx context.Context, runner *controller.
 	})
 }
 
-// commitMaintenance reports whether every command succeeded. Like a client, it keeps pace with the recovery log.
+// commitMaintenance reports whether every command succeeded. It stays one batch ahead of the recovery log.
 func (n *leaderTerm) commitMaintenance(ctx context.Context, commands []indexcmd.Command) bool {
-	if n.commits.CheckWriteQuorum() != nil {
+	if n.commits.CheckWriteQuorum() != nil || n.waitUntilStored(ctx, model.LogIndex(n.maintainedIndex.Load())) != nil {
 		return false
 	}
 	results, err := n.client.CommitAll(ctx, commands)
-	if err == nil {
-		err = n.waitUntilStored(ctx, n.group.GetStatus().Witness.Index)
-	}
+	n.maintainedIndex.Store(uint64(n.group.GetStatus().Witness.Index))
 	for _, result := range results {
 		if result.Error != nil {
 			err = result.Error
