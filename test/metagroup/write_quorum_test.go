@@ -72,6 +72,8 @@ func TestUnstoredDeleteIsNotVisible(t *testing.T) {
 	listing, err := bucket.Client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &bucket.Name})
 	require.True(t, err != nil || len(listing.Contents) == 2, "a listing shows the DELETE")
 	waitUntilReadable(t, bucket, "other")
+	_, err = bucket.Client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &bucket.Name, Prefix: new("o")})
+	require.NoError(t, err)
 }
 
 // The two empty disks prove that the former ones are gone, so the log moves to them without an operator.

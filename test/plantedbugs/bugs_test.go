@@ -97,7 +97,7 @@ var bugs = []bug{
 		checkSeeds(staleRound)},
 	{"unlisted command changes no key", effectPath,
 		"return Effect{IsGlobal: true}\n}\n\n//", "return Effect{}\n}\n\n//", checkSeeds(staleRound)},
-	{"lifecycle expiry changes no key", effectPath, "Effect{Key: m.ExpireVersion.Target.Key}", "Effect{}", checkSeeds(staleRound)},
+	{"lifecycle expiry changes no key", effectPath, "m.ExpireVersion.Target.getEffect()", "Effect{}", checkSeeds(staleRound)},
 
 	// When a member may send probes.
 	{"restarted voter does not catch up", replicaPath,

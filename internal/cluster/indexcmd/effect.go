@@ -1,10 +1,13 @@
 package indexcmd
 
+import "photostore/internal/cluster/model"
+
 // Effect says which lookups can have another answer after a command. A lookup reads one key, its
 // bucket and an access key. The zero value means none.
 type Effect struct {
-	// Key, unless empty, is the only key whose versions can change. It may be in any bucket.
-	Key string
+	// Key, unless empty, is the only key whose versions can change, in Bucket.
+	Bucket model.BucketID
+	Key    string
 	// IsGlobal means that any lookup can be affected.
 	IsGlobal bool
 	// ChangesUploads means that no lookup is affected, but a listing of uploads or parts.
@@ -16,13 +19,14 @@ type Effect struct {
 // GetEffect is conservative: a command that it does not list is global.
 func (c *Command) GetEffect() Effect {
 	if target, hasKey := c.GetObjectKey(); hasKey {
-		return Effect{Key: target.Key}
+		return target.getEffect()
 	}
 	switch {
 	case c.Maintenance != nil:
 		return c.Maintenance.getEffect()
-	case c.CreateUpload != nil, c.StageBlob != nil, c.PutPart != nil, c.AbortUpload != nil,
-		c.ForbidBackdating != nil:
+	case c.ForbidBackdating != nil:
+		return c.ForbidBackdating.Target.getEffect() // A read of the key names the uploads that may still be backdated.
+	case c.CreateUpload != nil, c.StageBlob != nil, c.PutPart != nil, c.AbortUpload != nil:
 		return Effect{ChangesUploads: true}
 	case c.UpdateSettings != nil && !c.UpdateSettings.changesLookups():
 		return Effect{ChangesSettings: true}
@@ -41,12 +45,14 @@ func (u *UpdateSettings) changesLookups() bool {
 	}
 }
 
+func (k ObjectKey) getEffect() Effect { return Effect{Bucket: k.Bucket, Key: k.Key} }
+
 func (m *Maintenance) getEffect() Effect {
 	switch {
 	case m.ExpireVersion != nil:
-		return Effect{Key: m.ExpireVersion.Target.Key}
+		return m.ExpireVersion.Target.getEffect()
 	case m.ExpireAttributes != nil:
-		return Effect{Key: m.ExpireAttributes.Target.Key}
+		return m.ExpireAttributes.Target.getEffect()
 	case m.ExpireUpload != nil:
 		return Effect{ChangesUploads: true}
 	case m.AdvanceClock != nil, m.PurgeBlobs, m.DropSession != 0, m.CountUsage, m.TrimChanges != nil,

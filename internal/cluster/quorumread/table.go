@@ -27,6 +27,7 @@ type ChangeTable struct {
 	keyChanges   [slotCount]atomic.Uint64
 	// These tell a member which entry of its own view must be stored before it answers (package commit).
 	configChange, clientChange, controlChange, settingsChange atomic.Uint64
+	recentKeys                                                recentKeys
 }
 
 func raiseIndex(value *atomic.Uint64, index uint64) { value.Store(max(value.Load(), index)) }
@@ -50,6 +51,8 @@ func (t *ChangeTable) RecordEffects(index uint64, effects []indexcmd.Effect) {
 			t.RecordGlobalChange(index)
 		case effect.Key != "":
 			raiseIndex(&t.keyChanges[ComputeSlot(effect.Key)], index)
+			target := indexcmd.ObjectKey{Bucket: effect.Bucket, Key: effect.Key}
+			t.recentKeys.recordChange(keyChange{model.LogIndex(index), target})
 			raiseIndex(&t.clientChange, index)
 		case effect.ChangesUploads:
 			raiseIndex(&t.clientChange, index)

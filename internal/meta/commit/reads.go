@@ -27,12 +27,13 @@ func (c *Core) FinishRead(request *wire.ReadRequest, response *wire.ReadResponse
 		response.State = c.DescribeState(response.State)
 		done(err)
 	}
-	changes, viewIndex := c.config.Storage.GetChanges(), response.State.Index
+	viewIndex := response.State.Index
 	var lastChange model.LogIndex
 	rowQueryCount := 0
 	for index := range request.Queries {
 		if query := &request.Queries[index]; query.Resolve == nil || *query.Resolve != (indexquery.ResolveQuery{}) {
-			lastChange, rowQueryCount = max(lastChange, min(findLastChange(changes, query), viewIndex)), rowQueryCount+1
+			lastChange = max(lastChange, min(c.findLastChange(query, viewIndex), viewIndex))
+			rowQueryCount++
 		}
 	}
 	switch {
@@ -50,21 +51,22 @@ func (c *Core) FinishRead(request *wire.ReadRequest, response *wire.ReadResponse
 
 // findLastChange bounds the last entry that can change the answer to query. A query that it does not list depends
 // on every entry.
-func findLastChange(changes *quorumread.ChangeTable, query *indexquery.Query) model.LogIndex {
-	switch {
+func (c *Core) findLastChange(query *indexquery.Query, viewIndex model.LogIndex) model.LogIndex {
+	switch changes := c.config.Storage.GetChanges(); {
+	case query.ListObjects != nil:
+		return changes.FindRangeChange(&query.ListObjects.Range, c.GetStoredIndex(), viewIndex)
 	case query.Resolve != nil:
 		return changes.FindKeyChange(query.Resolve.Key)
 	case query.ListBuckets, query.ListAccessKeys, query.DataKeys, query.Restores:
 		return changes.GetConfigChange()
-	case query.ListObjects != nil, query.ListUploads != nil, query.ListParts != nil, query.Manifests != nil,
-		query.BucketUsage:
+	case query.ListUploads != nil, query.ListParts != nil, query.Manifests != nil, query.BucketUsage:
 		return changes.GetClientChange()
 	case query.Settings:
 		return max(changes.GetClientChange(), changes.GetSettingsChange())
 	case query.MapSince != nil:
 		return changes.GetControlChange()
 	}
-	return ^model.LogIndex(0)
+	return viewIndex
 }
 
 // AnswerQuorumRead serves wire.MethodQuorumRead, and never waits. answer is replica.Storage.AnswerQuorumRead.
