@@ -158,11 +158,11 @@ func (s *tailServer) appendFrame(request *wire.AppendFrameRequest) (*wire.TailSt
 	return state, err
 }
 
-// saveWitness is reconcile.Reconciler.SaveWitness, except while frames arrive. restoreWitness reads those, and one
-// more sync in each second would take 2% of a hard disk's time.
+// saveWitness is reconcile.Reconciler.SaveWitness, except while frames arrive on the same disk. restoreWitness reads
+// those, and one more sync in each second would take 2% of a hard disk's time.
 func (s *tailServer) saveWitness() time.Duration {
 	saved := s.node.reconciler.GetSavedCheckpoint().Witness
-	if s.hasNewFrame.Swap(false) && saved.Group == s.node.meta.GetState().Witness.Group {
+	if s.hasNewFrame.Swap(false) && !s.hasLogDirectory && saved.Group == s.node.meta.GetState().Witness.Group {
 		return time.Second
 	}
 	return s.node.reconciler.SaveWitness()

@@ -17,7 +17,7 @@ func TestEffectsBelongToTheEntryThatReplacesACachedOne(t *testing.T) {
 	proposal := model.Proposal{Index: f.GetPosition().Index + 1}
 	for _, key := range []string{"replaced", "replacement"} {
 		proposal.Data = codec.Marshal(f.buildBatch(f.buildPut(bucket, key)))
-		require.Equal(t, []indexcmd.Effect{{Bucket: bucket.ID, Key: key}}, f.ListEffects(proposal))
+		require.Equal(t, []indexcmd.Effect{{Bucket: bucket, Key: key}}, f.ListEffects(proposal))
 	}
 	proposal.Data = []byte{0xff}
 	require.Equal(t, []indexcmd.Effect{{IsGlobal: true}}, f.ListEffects(proposal), "a malformed proposal")
