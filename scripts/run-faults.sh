@@ -2,6 +2,7 @@
 # Runs test/faults with every kind of fault, once for each seed, and prints the totals.
 # Usage: scripts/run-faults.sh OUTPUT_DIRECTORY FIRST_SEED LAST_SEED [TEST_FLAG...]
 # It needs unshare, nsenter, ip and strace, and user namespaces or root.
+# A power loss drops unsynced writes only for root, with loop devices and mkfs.xfs.
 set -euo pipefail
 if (($# < 3)); then
 	echo "usage: $0 OUTPUT_DIRECTORY FIRST_SEED LAST_SEED [TEST_FLAG...]" >&2
@@ -13,14 +14,22 @@ cd "$(dirname "$0")/.."
 # The new network namespace cannot download modules.
 go mod download
 test_flags=("$@")
+unshare_command='unshare --map-root-user --net --mount' can_lose_power=false
+if [[ -w /dev/loop-control ]] && ((EUID == 0)); then
+	unshare_command='unshare --net --mount' can_lose_power=true
+else
+	echo "without root and loop devices, a power loss keeps the unsynced writes"
+fi
 
 # run_test SEED TEST runs the test in namespaces of its own.
 run_test() {
 	local seed=$1 test=$2 evidence_directory=$output_directory/$1/$2
+	local loses_power=false
+	[[ $test != TestHistoryUnderDisasters ]] || loses_power=$can_lose_power
 	mkdir -p "$evidence_directory"
-	if ! go test ./test/faults -run="$test" -count=1 -v -timeout=1h -exec='unshare --map-root-user --net --mount' \
+	if ! go test ./test/faults -run="$test" -count=1 -v -timeout=1h -exec="$unshare_command" \
 		-args -namespaces -seed="$seed" -episodes=20 -groups=16 -max-archive-lag=1s -evidence="$evidence_directory" \
-		"${test_flags[@]}" >"$evidence_directory/test.log" 2>&1; then
+		-power-loss=$loses_power "${test_flags[@]}" >"$evidence_directory/test.log" 2>&1; then
 		echo "seed $seed of $test FAILED: see $evidence_directory"
 		return 1
 	fi
@@ -30,7 +39,7 @@ run_test() {
 # Each test gets eight cores.
 max_running_count=$((($(nproc) + 7) / 8)) pids=() exit_status=0
 for seed in $(seq "$first_seed" "$last_seed"); do
-	for test in TestHistoryUnderFaults TestPartialFaults TestRecoveryUnderFaults; do
+	for test in TestHistoryUnderDisasters TestRecoveryUnderFaults TestHistoryUnderFaults TestPartialFaults; do
 		run_test "$seed" "$test" &
 		pids+=($!)
 		if ((${#pids[@]} == max_running_count)); then
@@ -42,6 +51,6 @@ done
 for pid in "${pids[@]}"; do
 	wait "$pid" || exit_status=1
 done
-cat "$output_directory"/*/*/test.log | grep -oE ' (faults|checked|indeterminate|wrong_groups|restores|undos|erasures|mirrored)=[0-9]+' |
+cat "$output_directory"/*/*/test.log | grep -oE ' (faults|checked|indeterminate|wrong_groups|restores|checksums|lost_caches|large_puts|undos|erasures|mirrored)=[0-9]+' |
 	awk -F= '{ totals[$1] += $2 } END { for (name in totals) printf "%s=%d", name, totals[name]; print "" }'
 exit $exit_status

@@ -25,26 +25,53 @@ const (
 // wipeDisk keeps the directory itself, which may be a mount point.
 func (r *run) wipeDisk(node string) func() {
 	undo := r.killNode(node)
-	r.runProgram("find", r.cluster.Dev.GetNodeDirectory(node), "-mindepth", "1", "-delete")
+	for _, directory := range r.listNodeDirectories(node) {
+		r.runProgram("find", directory, "-mindepth", "1", "-delete")
+		r.syncDisk(directory)
+	}
 	return undo
+}
+
+// diskCopy holds a copy of each directory of listNodeDirectories.
+type diskCopy []string
+
+func (r *run) copyDirectory(directory string) string {
+	copied := r.t.TempDir()
+	r.runProgram("cp", "-r", directory+"/.", copied)
+	return copied
+}
+
+func (r *run) copyDisk(node string) (disk diskCopy) {
+	for _, directory := range r.listNodeDirectories(node) {
+		disk = append(disk, r.copyDirectory(directory))
+	}
+	return disk
+}
+
+// replaceDisk kills the node, and gives it a copy of disk that survives a power loss.
+func (r *run) replaceDisk(node string, disk diskCopy) (restart func()) {
+	restart = r.wipeDisk(node)
+	for position, directory := range r.listNodeDirectories(node) {
+		r.runProgram("cp", "-r", disk[position]+"/.", directory)
+		r.syncDisk(directory)
+	}
+	return restart
 }
 
 // saveOldDisk copies a killed node's directory, and restarts the node.
 func (r *run) saveOldDisk(node string) {
 	restart := r.killNode(node)
-	r.oldDisks[node] = r.cluster.SnapshotDisk(node)
+	r.oldDisks[node] = r.copyDisk(node)
 	restart()
 }
 
 // rollBackDisk restores a copy that is seconds old, or one from an earlier episode.
 func (r *run) rollBackDisk(node string) func() {
-	if r.oldDisks[node] == "" {
+	if r.oldDisks[node] == nil {
 		r.saveOldDisk(node)
 		time.Sleep(time.Second)
 	}
-	undo := r.wipeDisk(node)
-	require.NoError(r.t, os.CopyFS(r.cluster.Dev.GetNodeDirectory(node), os.DirFS(r.oldDisks[node])))
-	return undo
+	return r.replaceDisk(node, r.oldDisks[node])
 }
 
 // flipBits damages a node's files and restarts it. A data node must repair itself. A metadata node may
@@ -92,25 +119,40 @@ func (r *run) acceptStorageFailure(node string) {
 	require.NoError(r.t, os.WriteFile(r.cluster.Dev.GetLogPath(node), []byte(log), 0o600))
 }
 
-// mountDisk gives the node a file system of its own.
+// mountDisk gives the node a file system for each of its directories.
 func (r *run) mountDisk(node string) {
-	directory := r.cluster.Dev.GetNodeDirectory(node)
-	require.NoError(r.t, os.MkdirAll(directory, 0o700))
-	require.NoError(r.t, syscall.Mount("tmpfs", directory, "tmpfs", 0, diskSizeOption))
-	r.t.Cleanup(func() { require.NoError(r.t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+	for _, directory := range r.listNodeDirectories(node) {
+		require.NoError(r.t, os.MkdirAll(directory, 0o700))
+		if *powerLossFlag {
+			r.createImage(directory)
+			r.mountImage(directory)
+		} else {
+			require.NoError(r.t, syscall.Mount("tmpfs", directory, "tmpfs", 0, diskSizeOption))
+		}
+		r.t.Cleanup(func() { require.NoError(r.t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+	}
 }
 
-// fillDisk shrinks the file system to what is in use, so that writes fail with ENOSPC.
-func (r *run) fillDisk(node string) func() {
-	directory := r.cluster.Dev.GetNodeDirectory(node)
+// shrinkTmpfs reduces the size of a file system to what is in use.
+func (r *run) shrinkTmpfs(directory string) (release func()) {
 	harness.WaitUntil(r.t, func() error {
 		var usage syscall.Statfs_t
 		require.NoError(r.t, syscall.Statfs(directory, &usage))
 		return syscall.Mount("", directory, "", syscall.MS_REMOUNT,
 			fmt.Sprintf("nr_blocks=%d", usage.Blocks-usage.Bfree+16))
 	})
+	return func() { require.NoError(r.t, syscall.Mount("", directory, "", syscall.MS_REMOUNT, diskSizeOption)) }
+}
+
+// fillDisk makes the node's writes fail with ENOSPC.
+func (r *run) fillDisk(node string) func() {
+	fillDirectory := r.shrinkTmpfs
+	if *powerLossFlag {
+		fillDirectory = r.fillImage
+	}
+	release := fillDirectory(r.cluster.Dev.GetNodeDirectory(node))
 	return func() {
-		require.NoError(r.t, syscall.Mount("", directory, "", syscall.MS_REMOUNT, diskSizeOption))
+		release()
 		// A metadata node stops when a write fails. A data node must recover by itself.
 		if r.cluster.GetNode(node).Role == harness.RoleMeta {
 			r.acceptStorageFailure(node)

@@ -25,6 +25,8 @@ var (
 	metaNodesFlag  = flag.Int("meta-nodes", 3, "number of metadata nodes")
 	faultsFlag     = flag.String("faults", "", "regular expression that selects the faults by name")
 	namespacesFlag = flag.Bool("namespaces", false, "add network and system call faults; see scripts/run-faults.sh")
+	powerLossFlag  = flag.Bool("power-loss", false,
+		"with -namespaces, use XFS on loop devices, on which a crash loses unsynced writes; it needs root")
 	maxLatencyFlag = flag.Duration("max-latency", 0,
 		"longest wait of a request while the store must serve; 0 sets no limit")
 	evidenceFlag = flag.String("evidence", "", "directory that receives the history and the logs of a failed run")
@@ -51,9 +53,14 @@ type run struct {
 	random    *rand.Rand
 	// flashRandom draws the faults of flash directories, independently of the other faults.
 	flashRandom *rand.Rand
+	// powerRandom draws which crashes lose power, also independently.
+	powerRandom *rand.Rand
 	// oldDisks holds a copy of each node's directory, for a later rollback.
-	oldDisks    map[string]string
+	oldDisks    map[string]diskCopy
 	faultCounts map[string]int
+	// checksumCount counts the restores that were compared with a lost index, and lostCacheCount the file systems
+	// that have lost an unsynced write.
+	restoreCount, checksumCount, lostCacheCount int
 	// oldObjects are written before the first fault and never changed.
 	oldObjects [][]byte
 	// ruleSetCount gives each partition its own rule priority, so that overlapping ones end separately.
@@ -94,7 +101,7 @@ func (r *run) finishRun() {
 }
 
 func startRun(t *testing.T, dataNodeCount, rackCount int) *run {
-	r := startRunWithoutLoad(t, dataNodeCount, rackCount)
+	r := startRunWithoutLoad(t, harness.Options{DataNodeCount: dataNodeCount, RackCount: rackCount})
 	r.startRecording(history.Config{})
 	return r
 }
@@ -104,17 +111,19 @@ func (r *run) startRecording(config history.Config) {
 	r.recorder = r.cluster.StartRecording(config)
 }
 
-func startRunWithoutLoad(t *testing.T, dataNodeCount, rackCount int, metaArguments ...string) *run {
+// startRunWithoutLoad takes the data nodes, their labels and their log directories from layout.
+func startRunWithoutLoad(t *testing.T, layout harness.Options, metaArguments ...string) *run {
 	require.False(t, *namespacesFlag && hasUsedNamespaces.Swap(true),
 		"-namespaces allows one test for each process: use scripts/run-faults.sh")
 	harness.GetBinary(t)
 	harness.ReserveProcessors(t)
 	r := &run{
-		t: t, random: rand.New(rand.NewPCG(*seedFlag, 0)), oldDisks: map[string]string{}, faultCounts: map[string]int{},
-		flashRandom: rand.New(rand.NewPCG(*seedFlag, 1)),
+		t: t, random: rand.New(rand.NewPCG(*seedFlag, 0)), oldDisks: map[string]diskCopy{}, faultCounts: map[string]int{},
+		flashRandom: rand.New(rand.NewPCG(*seedFlag, 1)), powerRandom: rand.New(rand.NewPCG(*seedFlag, 3)),
 	}
 	r.cluster = harness.CreateCluster(t, harness.Options{
-		MetaNodeCount: *metaNodesFlag, DataNodeCount: dataNodeCount, RackCount: rackCount, GatewayCount: 3,
+		MetaNodeCount: *metaNodesFlag, DataNodeCount: layout.DataNodeCount, GatewayCount: 3,
+		RackCount: layout.RackCount, ZoneCount: layout.ZoneCount, LogBytes: layout.LogBytes,
 		ReplicaCount: replicaCount, RepairDelay: repairDelay, GCGrace: gcGrace, FlashBytes: flashBytes,
 		Arguments: map[string][]string{
 			"gateway-1": {"--cache-size=0"}, "gateway-2": {"--cache-size=0"}, "data": {"--weight=100"},
@@ -150,7 +159,8 @@ func (r *run) checkHistory() {
 	for _, count := range r.faultCounts {
 		faultCount += count
 	}
-	r.logEvent("result: faults=%d safe_statuses=%d %v %v", faultCount, r.inspector.SafeCount, report, r.faultCounts)
+	r.logEvent("result: faults=%d restores=%d checksums=%d lost_caches=%d safe_statuses=%d %v %v",
+		faultCount, r.restoreCount, r.checksumCount, r.lostCacheCount, r.inspector.SafeCount, report, r.faultCounts)
 }
 
 func (r *run) saveLogs() {

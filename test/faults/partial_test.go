@@ -1,11 +1,13 @@
 package faults_test
 
 import (
-	"regexp"
+	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"photostore/internal/cluster/statusapi"
 	"photostore/internal/ops/devcluster"
 	"photostore/test/harness"
 )
@@ -17,6 +19,7 @@ const (
 )
 
 // listPartialFaults returns faults of many nodes or links during which the store must serve (P6).
+// A fault with serviceNone starts a probe of its own.
 func listPartialFaults() []fault {
 	return []fault{
 		{name: "leader-cut-from-gateways", needsNamespaces: true, inject: func(r *run, _ string) func() {
@@ -38,6 +41,7 @@ func listPartialFaults() []fault {
 			return r.dropOneDirection(r.cluster.GetStatus().Leader)
 		}},
 		{name: "many-data-nodes-paused", inject: (*run).pauseManyDataNodes, service: serviceWithoutDownloads},
+		{name: "log-quorum-paused", inject: (*run).pauseAllButOneRack, service: serviceNone},
 		{name: "member-replacement", inject: (*run).replaceMember, isDestructive: true},
 	}
 }
@@ -46,14 +50,14 @@ func listPartialFaults() []fault {
 func TestPartialFaults(t *testing.T) {
 	r := startRun(t, 9, rackCount)
 	for _, partial := range listPartialFaults() {
-		if (partial.needsNamespaces && !*namespacesFlag) || !regexp.MustCompile(*faultsFlag).MatchString(partial.name) {
+		if !r.canInject(partial) {
 			continue
 		}
 		r.waitForAllNodes()
 		r.inspector.WaitUntilSafe()
 		checkProbe := r.startProbe(partial.service, nil)
 		r.recorder.WaitForService()
-		undo := r.injectFault(plannedFault{fault: partial, role: "cluster"})
+		undo := r.injectFault(plannedFault{fault: partial, role: clusterRole})
 		time.Sleep(partialFaultDuration)
 		r.logEvent("undo")
 		undo()
@@ -94,9 +98,47 @@ func (r *run) cutLinks(nodes []string, role devcluster.Role, dropped direction) 
 	})
 }
 
-// pauseManyDataNodes leaves N data nodes that take writes, of one rack if possible, so that no partition
-// has all its owners among them.
+// drawAllButWriteQuorum returns all data nodes except N log nodes that take writes, one in each rack or zone.
+func (r *run) drawAllButWriteQuorum() (others []string) {
+	names := r.shuffleNodes(harness.RoleData)
+	r.cluster.WaitForStatus(func(status *statusapi.Status) error {
+		domains := map[string]bool{}
+		others = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+			node := r.cluster.GetNode(name)
+			domain := cmp.Or(node.Zone, node.Rack, name)
+			isKept := len(domains) < replicaCount && !domains[domain] && isLogNode(status, name) &&
+				!slices.ContainsFunc(status.DataNodes, func(other statusapi.DataNodeStatus) bool {
+					return other.Name == name && other.IsRetiring && other.State != "retired"
+				})
+			if isKept {
+				domains[domain] = true
+			}
+			return isKept
+		})
+		if len(domains) < replicaCount || status.LogNodes.IsChanging {
+			return fmt.Errorf("the log nodes are changing or lack a write quorum: %+v", status.LogNodes)
+		}
+		return nil
+	})
+	return others
+}
+
+func isLogNode(status *statusapi.Status, name string) bool {
+	return slices.ContainsFunc(status.LogNodes.Nodes, func(node statusapi.LogNode) bool {
+		return node.Name == name && node.IsUp
+	})
+}
+
+// pauseManyDataNodes leaves N data nodes running, which must still take writes (P6).
 func (r *run) pauseManyDataNodes(string) func() {
+	paused := r.drawAllButWriteQuorum()
+	r.cluster.Pause(paused...)
+	return func() { r.cluster.Resume(paused...) }
+}
+
+// pauseAllButOneRack leaves N data nodes that take writes, of one rack if possible, so that no partition has all its
+// owners among them. They are no write quorum of the log nodes, so writes must resume after the repair delay.
+func (r *run) pauseAllButOneRack(string) func() {
 	rack := r.drawRack()
 	others := slices.DeleteFunc(r.shuffleNodes(harness.RoleData), func(name string) bool {
 		return slices.Contains(rack, name)
@@ -109,7 +151,12 @@ func (r *run) pauseManyDataNodes(string) func() {
 	}
 	paused := names[replicaCount:]
 	r.cluster.Pause(paused...)
-	return func() { r.cluster.Resume(paused...) }
+	r.recorder.WaitForService()
+	checkProbe := r.startProbe(serviceWithoutDownloads, nil)
+	return func() {
+		r.cluster.Resume(paused...)
+		checkProbe()
+	}
 }
 
 // replaceMember removes a running member from the metadata group, and later adds it with an empty disk.

@@ -17,7 +17,7 @@ func (r *run) runProgram(program string, arguments ...string) {
 }
 
 func (r *run) killNode(node string) func() {
-	r.cluster.Kill(node)
+	r.crashNodes(node)
 	return func() { r.cluster.Start(node) }
 }
 
@@ -32,7 +32,7 @@ func (r *run) pauseNode(node string) func() {
 }
 
 func (r *run) killAllNodes(string) func() {
-	r.cluster.KillAll()
+	r.crashNodes(r.listAllNodes()...)
 	return func() {
 		names := r.listAllNodes()
 		for _, index := range r.random.Perm(len(names)) {
@@ -45,17 +45,15 @@ func (r *run) killAllNodes(string) func() {
 func (r *run) stopMajority(string) func() {
 	names := r.shuffleNodes(harness.RoleMeta)
 	majority := names[len(names)/2:]
-	r.cluster.Kill(majority...)
+	r.crashNodes(majority...)
 	r.requireRefusal()
 	return func() { r.cluster.Start(majority...) }
 }
 
 // stopManyDataNodes leaves N data nodes running, which must still take writes (P6).
 func (r *run) stopManyDataNodes(string) func() {
-	names := r.shuffleNodes(harness.RoleData)
-	// A retired node takes no writes, and one node may be retiring.
-	stopped := names[replicaCount+1:]
-	r.cluster.Kill(stopped...)
+	stopped := r.drawAllButWriteQuorum()
+	r.crashNodes(stopped...)
 	r.recorder.WaitForService()
 	return func() { r.cluster.Start(stopped...) }
 }
@@ -68,9 +66,9 @@ func (r *run) loseOnlyReachableCopy(string) func() {
 	lagging, damaged, informed := names[:len(names)/2], names[len(names)/2], names[len(names)/2+1:]
 	r.saveOldDisk(damaged)
 	r.cluster.WaitForReadiness(damaged)
-	r.cluster.Kill(lagging...)
+	r.crashNodes(lagging...)
 	r.recorder.WaitForService()
-	r.cluster.Kill(informed...)
+	r.crashNodes(informed...)
 	if r.random.IntN(2) == 0 {
 		r.wipeDisk(damaged)()
 	} else {

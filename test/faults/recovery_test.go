@@ -41,10 +41,11 @@ type tool struct {
 }
 
 // TestRecoveryUnderFaults runs undo and check-erased during each episode, while the archive, the mirror and its
-// destination fail too. It then compares the mirror with the source, and two restores with the history.
+// destination fail too. It then compares the mirror with the source, and the restores of the archive with the history.
 func TestRecoveryUnderFaults(t *testing.T) {
 	r := &recoveryRun{
-		run: startRunWithoutLoad(t, 7, 0, "--erasure-interval=2s"), toolRandom: rand.New(rand.NewPCG(*seedFlag, 2)),
+		run:              startRunWithoutLoad(t, harness.Options{DataNodeCount: 7}, "--erasure-interval=2s"),
+		toolRandom:       rand.New(rand.NewPCG(*seedFlag, 2)),
 		archiveDirectory: t.TempDir(), mirrorDirectory: t.TempDir(), recoveryKey: filepath.Join(t.TempDir(), "key"),
 	}
 	// The record of a completed upload would postpone every erasure by an hour.
@@ -58,6 +59,7 @@ func TestRecoveryUnderFaults(t *testing.T) {
 		r.runEpisodeWithTools(func() { r.checkErasure("--timeout=2s") })
 		checkUndos()
 	}
+	r.restoreDuringUndos(countRecoveryEpisodes())
 	r.recorder.Stop()
 	r.waitForRedundancy()
 	r.checkHistory()
@@ -65,6 +67,14 @@ func TestRecoveryUnderFaults(t *testing.T) {
 	r.waitForErasure()
 	r.checkRestores()
 	r.logEvent("result: undos=%d erasures=%d", r.undoCount, r.erasureCount)
+}
+
+// restoreDuringUndos wipes the metadata group while undo, the archive and the mirror use its log.
+func (r *recoveryRun) restoreDuringUndos(episode int) {
+	r.deleteSecret()
+	checkUndos := r.startUndos(episode)
+	r.injectFault(plannedFault{fault: fault{name: "group-wiped", inject: (*run).wipeGroup}, role: clusterRole})()
+	checkUndos()
 }
 
 // countRecoveryEpisodes returns the episodes of each half of the test. They take about twice as long as the others.
@@ -184,7 +194,8 @@ func (r *recoveryRun) requireConvergence(buckets ...string) {
 	r.logEvent("result: mirrored=%d", len(expected))
 }
 
-// checkRestores loses every metadata disk under load. It restores to a time in the last episode, and to the end.
+// checkRestores loses every metadata disk under load. It restores the exact index from the archive, and takes back
+// the changes after a time in the last episodes. It then restores the archive alone, to that time and to its end.
 func (r *recoveryRun) checkRestores() {
 	// The short interval of erasure would truncate the log of a paused follower, and leave gaps in the archive.
 	r.cluster.SetArguments("meta")
@@ -221,50 +232,60 @@ func (r *recoveryRun) checkRestores() {
 	r.cluster.Kill(members...)
 	exitedAt := time.Now()
 	r.recorder.Stop()
+	stoppedAt := time.Now()
 	r.killTool(r.follower)
 
+	r.wipeMembers()
+	r.startStoppedNodes()
+	r.cluster.Run("restore", r.archiveDirectory, "--recovery-key", r.recoveryKey)
+	r.requirePrefix(r.recorder.CheckRestore, stoppedAt, stoppedAt)
 	// The log has times in milliseconds.
-	r.restoreArchive(until.Add(-2*time.Millisecond), until, "--until", until.Format(time.RFC3339Nano))
-	cut := r.restoreArchive(archivedBefore, exitedAt)
-	r.logEvent("result: restores=2 archive_lag=%v", max(0, killedAt.Sub(r.recorder.GetOrigin())-cut))
-	r.finishRestore(cut, buckets...)
+	beforeUntil, untilFlag := until.Add(-2*time.Millisecond), "--until="+until.Format(time.RFC3339Nano)
+	r.logEvent("restore %s", untilFlag)
+	r.cluster.Run("restore", r.archiveDirectory, "--recovery-key", r.recoveryKey, untilFlag, "--only", buckets[0])
+	r.requirePrefix(r.recorder.CheckRewind, beforeUntil, until)
+
+	r.restoreArchive(untilFlag)
+	r.requirePrefix(r.recorder.CheckRestore, beforeUntil, until)
+	r.restoreArchive()
+	cut := r.requirePrefix(r.recorder.CheckRestore, archivedBefore, exitedAt)
+	r.logEvent("result: restores=4 archive_lag=%v", max(0, killedAt.Sub(cut)))
+	r.cluster.Run("finish-restore")
+	r.requirePrefix(r.recorder.CheckRestore, cut, exitedAt)
+	r.checkMirrorHold(buckets...)
 }
 
-// restoreArchive returns the result of history.Recorder.CheckRestore.
-func (r *recoveryRun) restoreArchive(earliest, latest time.Time, arguments ...string) time.Duration {
-	r.logEvent("restore %v", arguments)
-	members, origin := r.cluster.ListNames(harness.RoleMeta), r.recorder.GetOrigin()
-	for _, name := range members {
-		r.wipeDisk(name)
-	}
-	r.cluster.Start(members...)
-	r.cluster.Run(append([]string{"restore", "--accept-loss", r.archiveDirectory, "--recovery-key", r.recoveryKey}, arguments...)...)
-	// The restored settings may be those of an episode that had capped repair, which moved blobs need.
-	r.cluster.Run("background", "cap", "0")
-	r.cluster.Run("open", "--key", r.cluster.GetLayout().AccessKeyID)
+// requirePrefix returns the time before which the store has every acknowledged mutation.
+func (r *recoveryRun) requirePrefix(
+	check func(context.Context, time.Duration, time.Duration) (time.Duration, []history.Failure),
+	earliest, latest time.Time,
+) time.Time {
+	r.t.Helper()
+	origin := r.recorder.GetOrigin()
 	ctx, cancel := context.WithTimeout(r.t.Context(), harness.Timeout)
 	defer cancel()
-	cut, failures := r.recorder.CheckRestore(ctx, earliest.Sub(origin), latest.Sub(origin))
+	cut, failures := check(ctx, earliest.Sub(origin), latest.Sub(origin))
 	if len(failures) > 0 {
 		r.t.Fatalf("in %d groups the restored index is no prefix that ends from %v to %v, such as %v",
 			len(failures), earliest.Sub(origin), latest.Sub(origin), failures[0])
 	}
-	return cut
+	return origin.Add(cut)
 }
 
-// finishRestore requires that no deleted object returns, and that the mirror destroys nothing before it is accepted.
-func (r *recoveryRun) finishRestore(cut time.Duration, buckets ...string) {
-	r.cluster.Run("finish-restore")
-	etags := map[string]string{}
-	for _, bucket := range buckets {
-		listed, err := harness.ListETags(r.t.Context(), r.cluster.NewS3Client("gateway-1"), bucket, "")
-		require.NoError(r.t, err)
-		for key, etag := range listed {
-			etags["/"+bucket+"/"+key] = etag
-		}
-	}
-	require.Empty(r.t, r.recorder.FindRevivedObjects(etags, cut))
+// restoreArchive is the last resort, which takes nothing from the recovery log.
+func (r *recoveryRun) restoreArchive(arguments ...string) {
+	r.logEvent("restore --accept-loss %v", arguments)
+	r.wipeMembers()
+	r.startStoppedNodes()
+	r.cluster.Run(append([]string{"restore", "--accept-loss", r.archiveDirectory, "--recovery-key", r.recoveryKey},
+		arguments...)...)
+	// The restored settings may be those of an episode that had capped repair, which moved blobs need.
+	r.cluster.Run("background", "cap", "0")
+	r.cluster.Run("open", "--key", r.cluster.GetLayout().AccessKeyID)
+}
 
+// checkMirrorHold requires that the mirror destroys nothing before the loss is accepted.
+func (r *recoveryRun) checkMirrorHold(buckets ...string) {
 	mirrored := r.describeBuckets(r.destination, buckets...)
 	r.cluster.Run("open")
 	r.cluster.WaitForMirror(func(mirror statusapi.MirrorStatus) bool {

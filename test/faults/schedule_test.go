@@ -21,6 +21,15 @@ type fault struct {
 	isDestructive   bool
 	needsDisk       bool
 	needsNamespaces bool
+	needsZones      bool
+}
+
+// clusterRole is the role of a planned fault that has no single node.
+const clusterRole devcluster.Role = "cluster"
+
+func (r *run) canInject(f fault) bool {
+	return (!f.needsNamespaces || *namespacesFlag) && (!f.needsZones || r.hasZones()) &&
+		regexp.MustCompile(*faultsFlag).MatchString(f.name)
 }
 
 func listNodeFaults() []fault {
@@ -44,7 +53,7 @@ func listNodeFaults() []fault {
 // listOutages returns faults of many nodes, which ignore their argument. The store may refuse
 // requests during most of them, but its answers must stay right.
 func listOutages() []fault {
-	return append(listPartialFaults(), []fault{
+	return slices.Concat(listPartialFaults(), listDisasters(), []fault{
 		{name: "kill-all", inject: (*run).killAllNodes, service: serviceNone},
 		{name: "majority-down", inject: (*run).stopMajority, service: serviceNone},
 		{name: "many-data-nodes-down", inject: (*run).stopManyDataNodes, service: serviceWithoutDownloads},
@@ -53,15 +62,13 @@ func listOutages() []fault {
 		{name: "crash-without-repair", inject: (*run).crashWithoutRepair},
 		{name: "split", inject: (*run).splitNetwork, service: serviceNone, needsNamespaces: true},
 		{name: "random-links", inject: (*run).dropRandomLinks, service: serviceNone, needsNamespaces: true},
-	}...)
+	})
 }
 
 // drawFault returns false if no candidate is enabled for the role.
 func (r *run) drawFault(candidates []fault, role devcluster.Role) (fault, bool) {
-	selection := regexp.MustCompile(*faultsFlag)
 	candidates = slices.DeleteFunc(candidates, func(f fault) bool {
-		return (f.needsNamespaces && !*namespacesFlag) ||
-			(f.needsDisk && role == harness.RoleGateway) || !selection.MatchString(f.name)
+		return !r.canInject(f) || (f.needsDisk && role == harness.RoleGateway)
 	})
 	if len(candidates) == 0 {
 		return fault{}, false
@@ -126,16 +133,21 @@ func (r *run) injectFault(planned plannedFault) (undo func()) {
 	return planned.inject(r, planned.node)
 }
 
-// runEpisode starts a membership change, injects faults during it, ends them, and checks the recovery.
-// Unless isProbed is set, the faults overlap with the restarts of the previous episode. Together they
-// can exceed the bounds of P6, so a client error is accepted then.
+// runEpisode runs faults of single nodes, or one outage.
 func (r *run) runEpisode(isProbed bool) {
 	plan := r.planNodeFaults()
 	outage, isOutage := r.drawFault(listOutages(), "")
-	isOutage = isOutage && (len(plan) == 0 || r.random.IntN(4) == 0)
-	if isOutage {
-		plan = []plannedFault{{fault: outage, role: "cluster"}}
+	if isOutage && (len(plan) == 0 || r.random.IntN(4) == 0) {
+		plan = []plannedFault{{fault: outage, role: clusterRole}}
 	}
+	r.runPlan(plan, isProbed)
+}
+
+// runPlan starts a membership change, injects faults during it, ends them, and checks the recovery.
+// Unless isProbed is set, the faults overlap with the restarts of the previous episode. Together they
+// can exceed the bounds of P6, so a client error is accepted then.
+func (r *run) runPlan(plan []plannedFault, isProbed bool) {
+	isOutage := len(plan) > 0 && plan[0].role == clusterRole
 	promised, faultyNodes := getPromisedService(plan)
 	checkProbe := func() {}
 	if isProbed {

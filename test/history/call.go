@@ -79,7 +79,8 @@ func (c *call) sendMutation(message request, successStatus int, rejectionStatuse
 }
 
 func (c *call) putObject(isMultipart bool) error {
-	written := content{seed: c.random.Uint64(), size: drawSize(c.random), key: c.Key}
+	written := content{seed: c.random.Uint64(), size: drawSize(c.random, c.group.hasLargeObjects), key: c.Key}
+	c.IsLarge = written.size >= largeSize
 	body := written.generateBytes()
 	message := request{method: http.MethodPut, path: c.group.getPath(c.Key), body: body}
 	written.etag = computeETag(body)

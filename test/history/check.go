@@ -41,14 +41,16 @@ type Report struct {
 	CheckedCount       int
 	IndeterminateCount int
 	FailedCount        int
+	// LargePutCount is the number of checked puts of more than one blob.
+	LargePutCount int
 	// CheckedByKind divides CheckedCount.
 	CheckedByKind map[Kind]int
 	Failures      []Failure
 }
 
 func (r Report) String() string {
-	return fmt.Sprintf("groups=%d checked=%d indeterminate=%d failed=%d wrong_groups=%d %v",
-		r.GroupCount, r.CheckedCount, r.IndeterminateCount, r.FailedCount, len(r.Failures), r.CheckedByKind)
+	return fmt.Sprintf("groups=%d checked=%d indeterminate=%d failed=%d large_puts=%d wrong_groups=%d %v",
+		r.GroupCount, r.CheckedCount, r.IndeterminateCount, r.FailedCount, r.LargePutCount, len(r.Failures), r.CheckedByKind)
 }
 
 // Check checks every group. The history passes if the report has no Failures.
@@ -76,6 +78,9 @@ func Check(groups []*Group) Report {
 				report.IndeterminateCount++
 			default:
 				report.CheckedCount++
+				if operation.IsLarge {
+					report.LargePutCount++
+				}
 				report.CheckedByKind[operation.Kind]++
 			}
 		}

@@ -35,9 +35,9 @@ func (c content) generateBytes() []byte {
 }
 
 // drawSize returns mostly small sizes, which give the most operations for each second.
-func drawSize(random *rand.Rand) int {
+func drawSize(random *rand.Rand, hasLargeObjects bool) int {
 	switch draw := random.IntN(4000); {
-	case draw == 0:
+	case draw == 0 || (hasLargeObjects && draw < 400):
 		return largeSize + random.IntN(1<<20)
 	case draw < 20:
 		return minSize + random.IntN(1<<20)

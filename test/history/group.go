@@ -12,7 +12,8 @@ const maxIndeterminateCount = 5
 
 // liveGroup is a Group that its clients are still adding to.
 type liveGroup struct {
-	bucket string
+	bucket          string
+	hasLargeObjects bool
 
 	mutex sync.Mutex
 	Group

@@ -89,6 +89,8 @@ type Operation struct {
 	Key      int  `json:"key"`
 	// Value is the content that a put wrote or a get returned, or the version that was addressed.
 	Value Value `json:"value,omitempty"`
+	// IsLarge means that a put has more than one blob.
+	IsLarge bool `json:"large,omitempty"`
 	// IsConditional requires that the key's current value is Expected.
 	IsConditional bool  `json:"conditional,omitempty"`
 	Expected      Value `json:"expected,omitempty"`

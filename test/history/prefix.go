@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -12,6 +11,18 @@ import (
 // every mutation that was acknowledged before earliest, and none that started after latest. It returns the time
 // before which every acknowledged mutation was restored. Call it after RunLoad, once for each restore.
 func (r *Recorder) CheckRestore(ctx context.Context, earliest, latest time.Duration) (time.Duration, []Failure) {
+	return checkPrefix(r.readRestoredGroups(ctx), earliest, latest)
+}
+
+// CheckRewind is CheckRestore for a store that has taken changes back by new writes. It checks only the shared bucket
+// without versioning, in which such writes leave no trace.
+func (r *Recorder) CheckRewind(ctx context.Context, earliest, latest time.Duration) (time.Duration, []Failure) {
+	return checkPrefix(slices.DeleteFunc(r.readRestoredGroups(ctx), func(group restoredGroup) bool {
+		return group.IsVersioned || group.HasOwnBucket
+	}), earliest, latest)
+}
+
+func (r *Recorder) readRestoredGroups(ctx context.Context) []restoredGroup {
 	restored := make([]restoredGroup, len(r.groups))
 	for index, group := range r.groups {
 		restored[index].loadCount = len(group.Operations)
@@ -20,7 +31,7 @@ func (r *Recorder) CheckRestore(ctx context.Context, earliest, latest time.Durat
 		restored[index].Group = *group
 		group.Operations = slices.Clip(group.Operations[:restored[index].loadCount])
 	}
-	return checkPrefix(restored, earliest, latest)
+	return restored
 }
 
 // restoredGroup has loadCount operations of the load, and then the reads of the restored store.
@@ -76,30 +87,4 @@ func (g restoredGroup) moveReads(start, end, latest time.Duration) *Group {
 		moved.Operations = append(moved.Operations, reads[0])
 	}
 	return &moved
-}
-
-// FindRevivedObjects takes the ETag of each current object by its path, /BUCKET/KEY. It describes those that were
-// removed by a delete that was acknowledged before cut. Unlike CheckRestore, it accepts a copy of an object.
-func (r *Recorder) FindRevivedObjects(etags map[string]string, cut time.Duration) (revived []string) {
-	for _, group := range r.groups {
-		for _, write := range group.Operations {
-			etag := etags[group.getPath(write.Key)]
-			if (write.Kind != kindPut && write.Kind != kindCopy) || write.Value == absent || etag == "" {
-				continue
-			}
-			index := slices.IndexFunc(group.Operations, func(other Operation) bool {
-				isDelete := (other.Kind == kindDelete && !other.IsConditional) ||
-					(other.Kind == kindDelete && other.Expected == write.Value) ||
-					(other.Kind == kindDeleteVersion && other.Value == write.Value)
-				return isDelete && other.Key == write.Key && other.Outcome == outcomeSucceeded &&
-					other.Start > write.End && other.End < cut
-			})
-			written := group.getContent(write.Value)
-			if index >= 0 && (etag == written.etag || etag == computeETag(written.generateBytes())) {
-				revived = append(revived, fmt.Sprintf("%s has the content of %v, despite %v",
-					group.getPath(write.Key), write, group.Operations[index]))
-			}
-		}
-	}
-	return revived
 }

@@ -37,6 +37,8 @@ type Config struct {
 	// OmitsAttributesAndBuckets leaves out the groups that change attributes or their own bucket.
 	OmitsAttributesAndBuckets bool
 	OmitsMultipartUploads     bool
+	// HasLargeObjects gives a part of the puts beside changes of attributes more than one blob.
+	HasLargeObjects bool
 	// HasProxy makes some clients leave the connection open when they give up, as a proxy can (I6).
 	HasProxy bool
 }
@@ -160,7 +162,7 @@ func (r *Recorder) drawGroup(random *rand.Rand, stream, number int, isContended 
 			bucket = fmt.Sprintf("%s-%d-%d", bucket, stream, number)
 		}
 	}
-	return &liveGroup{bucket: bucket, Group: group}
+	return &liveGroup{bucket: bucket, hasLargeObjects: group.HasAttributes && r.config.HasLargeObjects, Group: group}
 }
 
 // ReadBack lists every group and reads every object and version that is listed, retrying errors until
