@@ -15,16 +15,18 @@ import (
 const reportTimeout = 2 * time.Second
 
 // memberState is what a metadata node says about itself. State is "down", "empty", "superseded", "fenced", "leader"
-// or "up".
+// or "up". It is "outdated" instead of "up" if the log of every voter that answers lacks a committed entry.
 type memberState struct{ Name, Address, State string }
 
 // requestMemberStates asks the nodes at addresses, and every member that one of them names. It needs no leader.
 func requestMemberStates(ctx context.Context, transport *rpc.Client, addresses []string) (states []memberState) {
 	reports := probeMembers(ctx, transport, addresses)
+	canElect := slices.ContainsFunc(slices.Collect(maps.Values(reports)),
+		func(report *wire.MemberReport) bool { return report != nil && report.CanLead() })
 	for _, address := range slices.Sorted(maps.Keys(reports)) {
 		state := memberState{Address: address, State: "down"}
 		if report := reports[address]; report != nil {
-			state = memberState{Name: report.Name, Address: report.Address, State: formatReportState(report)}
+			state = memberState{Name: report.Name, Address: report.Address, State: formatReportState(report, canElect)}
 		}
 		if !slices.ContainsFunc(states, func(other memberState) bool { return other.Address == state.Address }) {
 			states = append(states, state)
@@ -33,7 +35,7 @@ func requestMemberStates(ctx context.Context, transport *rpc.Client, addresses [
 	return states
 }
 
-func formatReportState(report *wire.MemberReport) string {
+func formatReportState(report *wire.MemberReport, canElect bool) string {
 	switch {
 	case report.Group == 0:
 		return "empty"
@@ -43,6 +45,8 @@ func formatReportState(report *wire.MemberReport) string {
 		return "fenced"
 	case report.IsLeader:
 		return "leader"
+	case report.CanVote() && !canElect:
+		return "outdated"
 	}
 	return "up"
 }

@@ -103,6 +103,8 @@ func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Cl
 	}
 	addAdvice("fenced", "have stopped because their history has forked or was rolled back",
 		"start them on their newer disks, or rebuild the index from the data nodes", "photostore restore")
+	addAdvice("outdated", "lack committed changes, and can elect no leader",
+		"start the members that have newer disks, or rebuild the index from the data nodes", "photostore restore")
 	addAdvice("corrupt", "run with a corrupt index, and wait for a majority of intact members",
 		"erase nothing; if there can be no such majority, restore the index", "photostore restore --help")
 	addAdvice("down", "do not answer", downRemedy, "")

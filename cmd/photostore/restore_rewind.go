@@ -43,14 +43,14 @@ func (c *restoreCommand) isRewind() bool {
 	return c.Revert != "" || (!c.Until.IsZero() && !c.AcceptLoss)
 }
 
-// restoreLostIndex runs the exact restore of request if every member is empty or fenced.
+// restoreLostIndex runs the exact restore of request if every member is empty, fenced or on an old disk.
 func (c *restoreCommand) restoreLostIndex(
 	ctx context.Context, transport *rpc.Client, request *wire.RestoreRequest,
 ) error {
 	for _, address := range c.Meta {
 		report, err := consensus.CallStartingNode(ctx, transport, wire.MethodRaftProbe, address,
 			&wire.MemberReport{}, nodeStartTimeout)
-		if err != nil || report.CanVote() || c.DryRun {
+		if err != nil || report.CanLead() || c.DryRun {
 			return nil // rewindObjects reports a cluster that does not serve.
 		}
 	}

@@ -142,6 +142,11 @@ func (r *MemberReport) CanVote() bool {
 		slices.ContainsFunc(r.Members, func(member model.Member) bool { return member.ID == r.ID && !member.IsLearner })
 }
 
+// CanLead reports whether the node may win an election, for which its log must reach every known commit.
+func (r *MemberReport) CanLead() bool {
+	return r.CanVote() && (r.IsLeader || !r.LastEntry.IsBefore(r.KnownCommittedEntry))
+}
+
 // Supersedes reports whether the node's group has replaced group, which holds lineage of cluster.
 func (r *MemberReport) Supersedes(group uint64, cluster model.ClusterID, lineage model.Lineage) bool {
 	return r.Group != group && cluster != 0 && r.Cluster == cluster && r.Lineage > lineage

@@ -103,15 +103,15 @@ func (n *Node) checkRestoreTargets(ctx context.Context, request *wire.RestoreReq
 	}
 }
 
-// FindWorkingGroup returns a member of a group of which reports hold a majority of the voters, or nil. That is its
-// leader if it has one.
+// FindWorkingGroup returns a member of a group of which reports hold a majority of the voters and one that can
+// lead, or nil. That is its leader if it has one.
 func FindWorkingGroup(reports []wire.MemberReport) (working *wire.MemberReport) {
 	for _, report := range reports {
 		voters := slices.DeleteFunc(slices.Clone(report.Members),
 			func(member model.Member) bool { return member.IsLearner })
 		able := slices.DeleteFunc(slices.Clone(reports),
 			func(other wire.MemberReport) bool { return other.Group != report.Group || !other.CanVote() })
-		if report.CanVote() && (report.IsLeader || (working == nil && 2*len(able) > len(voters))) {
+		if report.CanLead() && (report.IsLeader || (working == nil && 2*len(able) > len(voters))) {
 			working = &report
 		}
 	}

@@ -1,0 +1,25 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+)
+
+// Members on old disks elect nobody once a client has shown them a later entry, so no leader ever fences them.
+func TestGroupWorksOnlyIfOneLogReachesTheKnownCommit(t *testing.T) {
+	members := []model.Member{{ID: 1}, {ID: 2}, {ID: 3}}
+	var reports []wire.MemberReport
+	for _, member := range members {
+		reports = append(reports, wire.MemberReport{
+			Group: 1, ID: member.ID, Members: members,
+			LastEntry: model.EntryID{Term: 1, Index: 5 + member.ID}, KnownCommittedEntry: model.EntryID{Term: 1, Index: 10},
+		})
+	}
+	require.Nil(t, FindWorkingGroup(reports))
+	reports[1].LastEntry.Index = 10
+	require.NotNil(t, FindWorkingGroup(reports))
+}
