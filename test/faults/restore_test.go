@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,7 +66,7 @@ func (r *run) wipeGroup(string) func() {
 	return r.restoreGroup(loss)
 }
 
-// rollBackGroup restores the members as they are, since they must fence themselves.
+// rollBackGroup restores the members as they are, since none of them can serve.
 func (r *run) rollBackGroup(string) func() {
 	r.saveOldGroup()
 	loss := r.crashGroup()
@@ -114,6 +115,7 @@ func (r *run) returnFormerGroup(string) func() {
 func (r *run) restoreGroup(loss groupLoss) (undo func()) {
 	r.startStoppedNodes(loss.deadNodes...)
 	r.requireRefusal()
+	r.requireRestoreAdvice()
 	r.compareChecksums(loss)
 	start := time.Now()
 	require.Contains(r.t, r.cluster.Run("restore"), "Restored the exact index")
@@ -125,6 +127,16 @@ func (r *run) restoreGroup(loss groupLoss) (undo func()) {
 	}
 	r.requireService()
 	return func() { r.startStoppedNodes() }
+}
+
+// requireRestoreAdvice requires that the status names the command which ends the outage.
+func (r *run) requireRestoreAdvice() {
+	harness.WaitUntil(r.t, func() error {
+		if status := r.cluster.TryRun("status"); !strings.Contains(status.Stdout, "photostore restore") {
+			return fmt.Errorf("the status does not name the restore: %+v", status)
+		}
+		return nil
+	})
 }
 
 // compareChecksums requires that the index which the data nodes rebuild equals that of a lost member at the same entry.
