@@ -59,7 +59,7 @@ func TestHistoryUnderDisasters(t *testing.T) {
 	}
 }
 
-// prepareDisaster waits until the earlier faults have ended, so that the disaster alone is within the documented bounds.
+// prepareDisaster waits until the earlier faults have ended, so that the disaster alone must be within the bounds.
 func (r *run) prepareDisaster() {
 	r.waitForAllNodes()
 	r.cluster.WaitUntilRecoverable()

@@ -118,8 +118,9 @@ func startRunWithoutLoad(t *testing.T, layout harness.Options, metaArguments ...
 	harness.GetBinary(t)
 	harness.ReserveProcessors(t)
 	r := &run{
-		t: t, random: rand.New(rand.NewPCG(*seedFlag, 0)), oldDisks: map[string]diskCopy{}, faultCounts: map[string]int{},
-		flashRandom: rand.New(rand.NewPCG(*seedFlag, 1)), powerRandom: rand.New(rand.NewPCG(*seedFlag, 3)),
+		t: t, random: rand.New(rand.NewPCG(*seedFlag, 0)), oldDisks: map[string]diskCopy{},
+		faultCounts: map[string]int{}, flashRandom: rand.New(rand.NewPCG(*seedFlag, 1)),
+		powerRandom: rand.New(rand.NewPCG(*seedFlag, 3)),
 	}
 	r.cluster = harness.CreateCluster(t, harness.Options{
 		MetaNodeCount: *metaNodesFlag, DataNodeCount: layout.DataNodeCount, GatewayCount: 3,

@@ -168,7 +168,8 @@ func (r *run) computeChecksum(disk diskCopy, logIndex model.LogIndex) (uint64, e
 	lost, err := index.Open(index.Config{Directory: filepath.Join(directory, "index")})
 	require.NoError(r.t, err)
 	defer lost.Close()
-	storage, err := replica.OpenStorage(vfs.Default, filepath.Join(directory, "raft"), lost, slog.New(slog.DiscardHandler))
+	logger := slog.New(slog.DiscardHandler)
+	storage, err := replica.OpenStorage(vfs.Default, filepath.Join(directory, "raft"), lost, logger)
 	require.NoError(r.t, err)
 	defer storage.Close()
 	if applied := lost.GetPosition().Index; applied < logIndex {

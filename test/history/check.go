@@ -50,7 +50,8 @@ type Report struct {
 
 func (r Report) String() string {
 	return fmt.Sprintf("groups=%d checked=%d indeterminate=%d failed=%d large_puts=%d wrong_groups=%d %v",
-		r.GroupCount, r.CheckedCount, r.IndeterminateCount, r.FailedCount, r.LargePutCount, len(r.Failures), r.CheckedByKind)
+		r.GroupCount, r.CheckedCount, r.IndeterminateCount, r.FailedCount, r.LargePutCount,
+		len(r.Failures), r.CheckedByKind)
 }
 
 // Check checks every group. The history passes if the report has no Failures.

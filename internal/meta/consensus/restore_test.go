@@ -15,8 +15,8 @@ func TestGroupWorksOnlyIfOneLogReachesTheKnownCommit(t *testing.T) {
 	var reports []wire.MemberReport
 	for _, member := range members {
 		reports = append(reports, wire.MemberReport{
-			Group: 1, ID: member.ID, Members: members,
-			LastEntry: model.EntryID{Term: 1, Index: 5 + member.ID}, KnownCommittedEntry: model.EntryID{Term: 1, Index: 10},
+			Group: 1, ID: member.ID, Members: members, LastEntry: model.EntryID{Term: 1, Index: 5 + member.ID},
+			KnownCommittedEntry: model.EntryID{Term: 1, Index: 10},
 		})
 	}
 	require.Nil(t, FindWorkingGroup(reports))
