@@ -31,6 +31,8 @@ const (
 	diskShareDivisor = 64
 	// tailErasureInterval is long, so that new frames overwrite most dropped ones first.
 	tailErasureInterval = time.Minute
+	// tailRetryInterval follows a failure to open the file, which may have read all of it.
+	tailRetryInterval = 15 * time.Second
 	// tailErasurePause follows each step of an erasure, and so bounds its share of a hard disk's time.
 	tailErasurePause = 100 * time.Millisecond
 )
@@ -171,9 +173,9 @@ func (s *tailServer) saveWitness() time.Duration {
 // run sizes the file, and erases the frames that are no longer needed.
 func (s *tailServer) run(ctx context.Context) {
 	errorLog, erasedAt := rate.Sometimes{Interval: errorLogInterval}, time.Now()
-	wait.Repeat(ctx, sampleInterval, func() {
+	wait.RunSteps(ctx, nil, func() time.Duration {
 		if !s.hasLogDirectory && s.node.store.GetUsage().Failure != nil {
-			return
+			return tailRetryInterval
 		}
 		err := s.releaseFrames()
 		for s.file.Maintain() && ctx.Err() == nil {
@@ -185,6 +187,10 @@ func (s *tailServer) run(ctx context.Context) {
 		if err = cmp.Or(s.file.GetStatus().Failure, err); err != nil && ctx.Err() == nil {
 			errorLog.Do(func() { s.node.logger.Error("the recovery log's tail file has failed", "error", err) })
 		}
+		if s.file.GetStatus().ID == 0 {
+			return tailRetryInterval
+		}
+		return sampleInterval
 	})
 }
 

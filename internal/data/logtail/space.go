@@ -153,7 +153,9 @@ func (t *Tail) Erase(pause func() error) error {
 
 func (t *Tail) eraseStep(first int) (erased extent, err error) {
 	defer t.lock()()
-	if t.failure != nil && (t.state.Tail == 0 || slices.Contains(t.pages.states, pageStale)) {
+	// A file that could not be loaded may hold anything. One that could not be created holds nothing.
+	isUnknown := t.state.Tail == 0 && model.CodeOf(t.failure) != model.CodeDiskFull
+	if t.failure != nil && (isUnknown || slices.Contains(t.pages.states, pageStale)) {
 		return extent{}, t.failure
 	}
 	if erased = t.pages.findStale(first, stepPageCount); erased.count > 0 {

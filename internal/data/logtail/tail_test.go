@@ -221,6 +221,24 @@ func TestFullDiskOverwritesTheOldestFrames(t *testing.T) {
 	require.Less(t, f.appendFrame(1, 102, 100, 100).UncoveredShare, 1.0)
 }
 
+func TestFileIsCreatedOnceTheDiskHasRoom(t *testing.T) {
+	f := newFixture(t, MaxSizeBytes)
+	require.NoError(t, f.files.Remove(testPath))
+	f.injectError = func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	f.reopen()
+	require.Zero(t, f.GetStatus().ID)
+	require.NoError(t, f.Erase(skipPause))
+
+	f.injectError = nil
+	f.Maintain()
+	f.appendFrame(1, 1, 0, 100)
+}
+
 func TestFailedFlushIsNotRetried(t *testing.T) {
 	f := newFixture(t, MaxSizeBytes)
 	f.injectError = func(operation errorfs.Op) error {
