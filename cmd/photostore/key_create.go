@@ -120,15 +120,9 @@ func (c *keyImportCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("the access key ID %.200q must be 3 to 128 letters, digits or characters of ._@+$-", c.ID)
 	}
 	// An argument would show the secret in the process list and the shell history.
-	line, err := bufio.NewReader(io.LimitReader(textfile.NewReader(os.Stdin), 2*maxSecretSize)).ReadString('\n')
-	if err != nil && !errors.Is(err, io.EOF) {
-		return fmt.Errorf("read the secret from standard input: %w", err)
-	}
-	secret := textfile.TrimValue(line)
-	isText := utf8.ValidString(secret) && !strings.ContainsFunc(secret, unicode.IsControl)
-	if len(secret) < minSecretSize || len(secret) > maxSecretSize || !isText {
-		return fmt.Errorf("the first line of standard input must be the secret access key: %d to %d bytes of text",
-			minSecretSize, maxSecretSize)
+	secret, err := readImportedSecret(os.Stdin)
+	if err != nil {
+		return err
 	}
 	key := model.AccessKey{ID: c.ID, Secret: secret, Name: c.Name}
 	if err := c.storeKey(ctx, &key); err != nil {
@@ -140,4 +134,26 @@ func (c *keyImportCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Imported %s. Rights: %s.\n", key.ID, describeKey(key).formatRights())
 	return nil
+}
+
+// readImportedSecret returns the first line of input. It waits for further lines only if that could be a comment.
+func readImportedSecret(input io.Reader) (string, error) {
+	reader := bufio.NewReader(io.LimitReader(textfile.NewReader(input), 2*maxSecretSize))
+	line, err := reader.ReadString('\n')
+	secret := textfile.TrimValue(line)
+	var rest []byte
+	if err == nil && strings.HasPrefix(secret, "#") {
+		rest, err = io.ReadAll(reader)
+	}
+	isText := utf8.ValidString(secret) && !strings.ContainsFunc(secret, unicode.IsControl)
+	switch {
+	case err != nil && !errors.Is(err, io.EOF):
+		return "", fmt.Errorf("read the secret from standard input: %w", err)
+	case textfile.TrimValue(string(rest)) != "":
+		return "", errors.New("the first line of standard input looks like a comment; give only the secret access key")
+	case len(secret) < minSecretSize || len(secret) > maxSecretSize || !isText:
+		return "", fmt.Errorf("the first line of standard input must be the secret access key: %d to %d bytes of text",
+			minSecretSize, maxSecretSize)
+	}
+	return secret, nil
 }

@@ -112,6 +112,8 @@ func (c client) TestImportedKey(t *testing.T) {
 	require.Contains(t, c.importKey("a/b", secret, "--read", c.bucket).Stderr, "access key ID")
 	require.Contains(t, c.importKey(id, secret, "--owner", c.bucket, "--deny-deletes").Stderr, "--owner excludes")
 	require.Contains(t, c.importKey(id, secret, "--read", c.bucket, "--prefix", "").Stderr, "--prefix")
+	require.Contains(t, c.importKey(id, "# uploader\n\n"+secret, "--read", c.bucket).Stderr, "comment")
+	require.Zero(t, c.importKey(id+"-hash", "#"+secret+"\n", "--read", c.bucket).ExitCode)
 	result := c.importKey(id, secret+"\r\n", "--read", c.bucket, "--json")
 	require.Zero(t, result.ExitCode, result.Stderr)
 	require.NotContains(t, result.Stdout, secret)
