@@ -55,3 +55,16 @@ func TestQueueHandsOutATaskOnceAndKeepsItUntilItIsRemoved(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 4, oldest)
 }
+
+// After a return to release 0.4.0, that would list the destination from the token as if it were a key.
+func TestScanCursorStoresNoTokenAsAKey(t *testing.T) {
+	q, err := openQueue(t.TempDir(), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer q.database.Close()
+	cursor := scanCursor{Phase: phaseDestination}
+	require.NoError(t, q.updateState(func(s *state, _ *update) { s.Buckets["photos"] = bucketState{Scan: cursor} }))
+	require.NoError(t, (&mirror{queue: q}).scanPage("photos", cursor, keyPage{nextKey: "token"}))
+	stored, _ := q.getState()
+	require.Equal(t, phaseDestination, stored.Buckets["photos"].Scan.Phase)
+	require.Empty(t, stored.Buckets["photos"].Scan.After)
+}

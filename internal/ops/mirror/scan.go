@@ -60,8 +60,8 @@ func (m *mirror) listScanPage(ctx context.Context, name string, cursor scanCurso
 		return m.listSourceKeys(ctx, name, cursor.After)
 	}
 	input := &s3.ListObjectsV2Input{Bucket: new(m.Buckets[name])}
-	if cursor.HasToken && cursor.After != "" {
-		input.ContinuationToken = &cursor.After
+	if cursor.Token != "" {
+		input.ContinuationToken = &cursor.Token
 	}
 	page, err := m.destination.listKeys(ctx, input)
 	if input.ContinuationToken = nil; getStatus(err) == http.StatusBadRequest { // The token may have expired.
@@ -87,7 +87,9 @@ func (m *mirror) canSkipMissingTarget(ctx context.Context, name string) bool {
 
 func (m *mirror) scanPage(name string, cursor scanCursor, page keyPage) error {
 	next := cursor
-	next.After, next.HasToken = page.nextKey, cursor.Phase == phaseDestination
+	if next.After = page.nextKey; cursor.Phase == phaseDestination {
+		next.After, next.Token = "", page.nextKey
+	}
 	if cursor.Phase == phaseSource {
 		next.ListedCount += int64(len(page.keys))
 	}

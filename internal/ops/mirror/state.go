@@ -79,8 +79,8 @@ type scanCursor struct {
 	Number int `cbor:"4,keyasint,omitempty"`
 	// IsFirstCopy means that the destination bucket was empty when the scan began.
 	IsFirstCopy bool `cbor:"5,keyasint,omitempty"`
-	// HasToken means that After is a continuation token of the destination. Release 0.4.0 stores a key.
-	HasToken bool `cbor:"620,keyasint,omitempty"`
+	// Token is the destination's continuation token, which replaces After in phaseDestination.
+	Token string `cbor:"661,keyasint,omitempty"`
 }
 
 // restartScan begins the scan of a bucket whose changes after a time may be missing at the destination.
