@@ -121,22 +121,35 @@ func FindWorkingGroup(reports []wire.MemberReport) (working *wire.MemberReport) 
 // CheckFormerMembers returns an error unless the members at addresses can no longer form a majority. Such a group
 // could answer reads until it meets a sealed log node. areStopped is the operator's word for those that are silent.
 func (n *Node) CheckFormerMembers(ctx context.Context, addresses []string, areStopped bool) error {
-	var running, silent []string
+	var reports []wire.MemberReport
+	var silent []string
 	for _, address := range addresses {
 		probeCtx, cancel := context.WithTimeout(ctx, peerStartTimeout)
 		report, err := wire.MethodRaftProbe.Call(probeCtx, n.client, address, &wire.MemberReport{})
 		cancel()
 		if err != nil && !areStopped {
 			silent = append(silent, address)
-		} else if err == nil && report.CanVote() {
-			running = append(running, address)
+		} else if err == nil {
+			reports = append(reports, *report)
+		}
+	}
+	return CheckFormerReports(reports, silent, len(addresses))
+}
+
+// CheckFormerReports is the decision of CheckFormerMembers. silent holds the addresses of members that may be running.
+func CheckFormerReports(reports []wire.MemberReport, silent []string, memberCount int) error {
+	var running []string
+	hasCandidate := false
+	for _, report := range reports {
+		if report.CanVote() {
+			running, hasCandidate = append(running, report.Address), hasCandidate || report.CanLead()
 		}
 	}
 	switch {
-	case 2*len(running) > len(addresses):
+	case 2*len(running) > memberCount && hasCandidate:
 		return errors.New("the former metadata nodes at " + strings.Join(running, ", ") +
 			" still form a majority; use them, or stop them")
-	case 2*(len(running)+len(silent)) > len(addresses):
+	case 2*(len(running)+len(silent)) > memberCount && len(silent) > 0:
 		return errors.New("the former metadata nodes at " + strings.Join(silent, ", ") +
 			" do not answer; make sure that they stay stopped, and pass --former-members-stopped")
 	}

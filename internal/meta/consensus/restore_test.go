@@ -20,6 +20,9 @@ func TestGroupWorksOnlyIfOneLogReachesTheKnownCommit(t *testing.T) {
 		})
 	}
 	require.Nil(t, FindWorkingGroup(reports))
+	require.NoError(t, CheckFormerReports(reports, nil, len(members)))
+	require.ErrorContains(t, CheckFormerReports(reports[:2], []string{"meta-3:9000"}, len(members)), "do not answer")
 	reports[1].LastEntry.Index = 10
 	require.NotNil(t, FindWorkingGroup(reports))
+	require.ErrorContains(t, CheckFormerReports(reports, nil, len(members)), "still form a majority")
 }
