@@ -18,9 +18,20 @@ Taking the flag from the index's settings was rejected: a disk that is down from
 
 **Cost:** a disk that is upgraded after a finished restore, but before its first sweep in that lineage, asks for a `finish-restore` that it does not need.
 The independent test of the fixes saw that also for a disk that had joined under 0.3.0 while collection was off. Its checkpoint has the same fields,
-so this stays. `collection on` cleared the flag, and no object changed.
-The needless advice is **open** (`TestKnownBugDiskThatJoinedAfterARestoreAsksForSalvage`).
+so the checkpoint cannot tell them apart. `collection on` cleared the flag, and no object changed.
+
+## The needless advice
+
+The flag protects only blobs that the index lacks, and a disk can check whether it has any. Once the cluster's restore is finished, a flagged disk without
+`FormerNumbering` compares its blobs below `EarlierLineageEnd` with the index, and clears the flag if the index has all of them (`orphan_search.go`).
+
+- Deleting the inference was rejected: it trades the false alarm for the loss above.
+- Comparing generations does not work. Lost uploads and uploads of the new lineage both follow the backup's generation.
+- Reporting a count of orphans to the leader would add a message field, and only the disk acts on it.
+- A disk that has recorded its own passage through a restore does not search. Its flag is a fact, and salvage may need its staged blobs, which the index lists.
+
+A disk with an orphan keeps the flag, even if that orphan is a failed write of the new lineage, because only salvage opens descriptors.
 
 ## Test
 
-`TestDiskThatEnteredItsLineageUnderAnOldReleaseNeedsSalvage` in `internal/data/reconcile`.
+`TestDiskThatEnteredItsLineageUnderAnOldReleaseNeedsSalvage`, `TestDiskThatJoinedAfterARestoreNeedsNoSalvage` and `TestOneOrphanAtAnyPositionKeepsNeedsSalvage` in `internal/data/reconcile`.

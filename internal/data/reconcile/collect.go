@@ -57,6 +57,7 @@ type collectionState struct {
 	dropping         map[model.PartitionID]struct{}
 	hasNewAssignment bool
 	hiddenRecords    hiddenRecordCheck
+	orphanSearch     orphanSearch
 
 	// deletionsDueAt is zero unless a read of the deletion log is scheduled. deletionsAfter is the
 	// position within the generation DeletionCursor.

@@ -27,6 +27,7 @@ func (r *Reconciler) listJobs() []job {
 		{"apply the deletion log", r.getDeletionLogDueTime, r.applyDeletionLog},
 		{"collect garbage", r.getCollectionDueTime, r.collectGarbage},
 		{"check the hidden records", r.getHiddenRecordDueTime, r.checkHiddenRecords},
+		{"search for orphans", r.getOrphanSearchDueTime, r.searchForOrphans},
 		{"erase the retired disk", r.getRetirementDueTime, r.eraseRetiredDisk},
 		{"backfill", r.getBackfillDueTime, r.backfillPartitions},
 		{"confirm partitions", r.getConfirmationDueTime, r.confirmPartitions},
