@@ -32,7 +32,7 @@ func (c *collectionCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The state machine has this guard only from format 2 on, and applies it after the long search.
+	// The state machine has this guard too, but applies it only after the long search.
 	if !c.Force && !status.Settings.CollectionEnabled {
 		placementMap, err := client.RefreshMap(ctx)
 		if err != nil {

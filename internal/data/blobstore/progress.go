@@ -32,7 +32,7 @@ func (p *progressSlot) supersedes(identityRecord []byte) bool {
 // SaveIdentity. It cannot change the Identity. It overwrites one page, which takes one seek and one flush,
 // where replacing the identity file takes three of each.
 //
-// The file's first pages may take the space of the reserve file, because every delete needs a stored witness.
+// The file's first pages may take the space of the reserve file, because a delete at format 4 needs a witness.
 func (s *Store) SaveProgress(record IdentityRecord) error {
 	if err := s.writeNextSlot(record); model.CodeOf(err) != model.CodeDiskFull {
 		return err

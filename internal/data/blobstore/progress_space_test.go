@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
-	"photostore/test/knownbug"
 )
 
 // saveFirstProgressOnFullDisk fills the file system of a store with blobCount blobs, until its reserve file is removed.
@@ -44,10 +43,7 @@ func TestFirstProgressOfASmallStoreOnAFullDiskUsesTheReserve(t *testing.T) {
 	require.NoError(t, saveFirstProgressOnFullDisk(t, 1))
 }
 
-func TestKnownBugFullDiskWithoutAReserveStoresNoWitness(t *testing.T) {
-	err := saveFirstProgressOnFullDisk(t, 0)
-	if err != nil {
-		requireCode(t, model.CodeDiskFull, err)
-	}
-	knownbug.ExpectFailure(t, err)
+// A store without blobs has no reserve file. docs/limits.md states this limit.
+func TestFirstProgressOnAFullDiskWithoutAReserveReportsDiskFull(t *testing.T) {
+	requireCode(t, model.CodeDiskFull, saveFirstProgressOnFullDisk(t, 0))
 }

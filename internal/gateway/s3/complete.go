@@ -209,7 +209,7 @@ func (h *Handler) linkParts(r *request, command *indexcmd.CompleteUpload, list *
 		if err := claims.verifyObject(completed); err != nil {
 			return err
 		}
-		// The first commit may have no witness. This one changes nothing, and its witness covers both (I8).
+		// At format 4, no data node may know the first commit yet. This one changes nothing, and covers both (I8).
 		object.Parts, object.Checksum = completed.Parts, completed.Checksum
 		if err := h.commitCommand(r, indexcmd.Command{CompleteUpload: command}); err != nil {
 			return err

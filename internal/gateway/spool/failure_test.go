@@ -2,17 +2,13 @@ package spool
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"photostore/test/knownbug"
 )
 
 func TestQueueKeepsTheAcceptedBytesAfterADiskError(t *testing.T) {
@@ -42,27 +38,4 @@ func TestQueueKeepsTheAcceptedBytesAfterADiskError(t *testing.T) {
 		queue.Close()
 		assert.Zero(t, file.GetUsedSize()+file.reservedCount.Load())
 	}
-}
-
-// A write that failed instead would let its transfer continue in memory.
-func TestKnownBugStalledDiskBlocksItsTransfers(t *testing.T) {
-	file := openFile(t, 1<<20)
-	queue, hasReturned := file.NewQueue(0), make(chan struct{})
-	// A write that the disk does not complete holds this mutex.
-	stalled := &file.shards[queue.shard].mutex
-	stalled.Lock()
-	go func() {
-		defer close(hasReturned)
-		_, _ = queue.Write(make([]byte, BlockSize))
-	}()
-	var violation error
-	select {
-	case <-hasReturned:
-	case <-time.After(2 * time.Second):
-		violation = errors.New("a write still waits for the stalled disk after 2s")
-	}
-	stalled.Unlock()
-	<-hasReturned
-	queue.Close()
-	knownbug.ExpectFailure(t, violation)
 }

@@ -1,16 +1,15 @@
 package replica_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/meta/consensus/replica"
-	"photostore/test/knownbug"
 )
 
-func TestKnownBugCrashDuringAMemberChangeNeedsTheFormerVoters(t *testing.T) {
+// docs/metadata-group.md states this limit, and its remedy.
+func TestCrashDuringAMemberChangeNeedsTheFormerVoters(t *testing.T) {
 	c := newCluster(t, 1, 2)
 	leader, removed := c.waitForLeader(), c.listFollowers()[0]
 	leader.isApplyStalled = true
@@ -23,11 +22,7 @@ func TestKnownBugCrashDuringAMemberChangeNeedsTheFormerVoters(t *testing.T) {
 	leader.isDiskStalled = false
 	c.start(leader)
 	c.runTicks(30 * ticksPerSecond)
-	var violation error
-	if !leader.core.GetStatus().IsLeader {
-		violation = errors.New("the only voter after a committed removal is not elected without the removed member")
-		c.start(removed)
-	}
+	require.False(t, leader.core.GetStatus().IsLeader, "the leader cannot know that the removal is committed")
+	c.start(removed)
 	c.commit(1)
-	knownbug.ExpectFailure(t, violation)
 }
