@@ -19,3 +19,19 @@ for over 15% of the time. The queue cannot tell the two disks apart before the f
 So that share and this test's limit exclude each other. Pacing only after a first stall would keep the share on other disks and miss the limit once. It was not built.
 
 **Test.** `TestKnownBugRepairUsesUpTheOperationsOfACappedDisk` in `internal/data/diskqueue`.
+
+## Releases 0.2.0 and 0.3.0 on capped disks
+
+This test had six data nodes on separate virtual machines with 2 cores. Their hypervisor capped each ext4 disk at 150 operations and 143 MiB a second. A seventh machine with 8 cores ran
+the other roles and the generator. The page cache was dropped twice a second. The releases ran alternately three times, for 8 to 15 s at each rate.
+
+| Measurement | 0.2.0 | 0.3.0 (9e7c3d9) |
+|---|--:|--:|
+| Highest rate of the photo feed within the limits, in steps of 150 requests/s | 600, 600, 750 | 450, 600, 750 |
+| Repair at 225 requests/s, MB/s to each node | 10 to 12 | 40 to 41 |
+| GET p99 during that repair, ms | 72 to 83 | 77 to 119 |
+| Requests/s completed in an overload of 2,000 more thumbnails a second | 185 | 728 to 798 |
+| GETs that fail at the earlier 400 requests/s, from 7 s after that overload | All | None |
+
+Such a disk is fast until it reaches its cap, so the node takes it for idle. Background work then reaches the cap, and the clients' requests wait with it. A rebalancing of thumbnails raised
+the GET p99 to about 200 ms, against 12 to 47 ms for 0.2.0, which moved nothing. On such volumes, set `photostore background cap`.
