@@ -34,7 +34,7 @@ says that it may have had a retry. `BenchmarkApply` with batches of 256 new keys
 | Without the rule | 10.0, 12.5 | 13.1, 16.4 |
 | With it | 11.1, 13.4 | 15.6, 19.2 |
 
-The rows stay for 30 to 60 minutes, which is up to 144 million at 40,000 writes a second. While an upgraded cluster is still in format 4, no dates are compared.
+The rows stay for 30 to 60 minutes, which is up to 144 million at 40,000 writes a second.
 
 ## Which mechanisms are redundant
 
@@ -47,7 +47,7 @@ Each was switched off in turn, with the attempt rule on. The tests were those of
 | Spans of a gateway's own writes | `TestConcurrentPutsToOneKeySucceedThroughSlowCommit`: a paused leader dates every arrival late | Stays |
 | The leader's arrival table | `TestMutationThatCanUndoNothingIsNotRefused` (3 of 4), and both tests of writes that waited for a leader | Stays |
 | Backdating | `TestOvertakenLargePutTakesEffectBeforeTheLaterWrite`, the simulation | Stays |
-| Signature dates at the leader | Nothing. With the attempt rule off too, `TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient` | **Deleted** |
+| Signature dates at the leader | Nothing. With the attempt rule off too, `TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient` | **Deleted**, except in format 4, where the index cannot apply the rule and an upgrade can be held for days |
 | Confirmation by nginx | Four tests of abandoned writes behind nginx | Stays. Its reopened listeners and extra connections are [deleted](nginx-keepalive.md) |
 | HAProxy's pause marker | `TestWriteOfAPausedProxyWaitsForALateClose`. On real processes it had saved [38 of 640 objects](bugs/paused-haproxy-forwards-abandoned-writes.md) | Stays |
 
