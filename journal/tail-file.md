@@ -75,3 +75,6 @@ waited for the write that was already in the device, and still does. Passing the
 
 A trace shows 8.9 writes a second to the file system's journal on each disk, against 9.2 in release 0.4.0, so an append adds none. It shows 22.4 small
 writes a second against 18.9, which is the difference in the disks' load. One of them is the progress file, which the witness used to share.
+
+Once the leader sent fewer frames and a log node skipped that file, three more pairs of runs gave 75 to 77% busy disks against 73 to 75%, and
+a PUT p50 of 165 to 179 against 164 to 172. The machine was overloaded then, so only the first figure is reliable.
