@@ -163,3 +163,24 @@ func TestNothingIsInheritedAcrossAnUnconfirmedTerm(t *testing.T) {
 	w.requireCommit(g, "sealed")
 	require.Greater(t, w.tails[0].promised, epoch)
 }
+
+func TestEntryIsShownOnlyOnceTheNewSetHasItIfAllFormerNodesAreLost(t *testing.T) {
+	w, g := startServingGroup(t, 3)
+	leader := g.getLeader()
+	for _, replaced := range w.tails {
+		w.replaceTail(replaced)
+	}
+	leader.commit("unstored")
+	w.setTailsDown(true, 0, 1)
+	leader.appendEntry("", new(w.buildSet(w.tails)))
+	w.run(time.Second, g)
+	require.Error(t, *leader.lookUp("unstored"))
+
+	w.setTailsDown(false, 0, 1)
+	w.run(time.Second, g)
+	require.NoError(t, *leader.lookUp("unstored"))
+	entries, err := w.tails[2].frames[0].Entries.Open(&testKey)
+	require.NoError(t, err)
+	require.Equal(t, "unstored", string(entries[0].Proposal))
+	w.requireCommit(g, "last")
+}

@@ -23,8 +23,13 @@ const (
 // frameWriter is a leader's position in one epoch.
 type frameWriter struct {
 	epoch recoverylog.Epoch
-	// stored is where the next frame begins.
-	stored model.EntryID
+	// stored ends the last frame that a write quorum has synced, and cursor is where the next frame begins.
+	//
+	// They differ only while the log leaves a set that has lost its write quorum. The frames up to the change then go
+	// to its remaining nodes, which tell a search of the change, and store nothing. After that, isRepeating is set
+	// until the new set has stored the same entries.
+	stored, cursor model.EntryID
+	isRepeating    bool
 	// needsFrame asks for a frame even without entries. After it, a search needs only the present log nodes.
 	needsFrame bool
 	// dueAt is zero, or when the next frame starts although nobody waits for it.
@@ -34,13 +39,21 @@ type frameWriter struct {
 }
 
 func newFrameWriter(epoch recoverylog.Epoch, stored model.EntryID) *frameWriter {
-	return &frameWriter{epoch: epoch, stored: stored, acknowledged: map[recoverylog.TailID]uint64{}}
+	return &frameWriter{epoch: epoch, stored: stored, cursor: stored, acknowledged: map[recoverylog.TailID]uint64{}}
+}
+
+// getReceivers returns the set that gets the frame which follows index.
+func (w *frameWriter) getReceivers(logNodes *indexcmd.LogNodes, index uint64) recoverylog.NodeSet {
+	if w.isRepeating {
+		return logNodes.Current
+	}
+	return logNodes.GetSetAfter(model.LogIndex(index))
 }
 
 // startFrame sends the applied entries after the last frame, unless one is in flight.
 func (l *leadership) startFrame() {
 	c, w := l.core, l.writer
-	if w == nil || l.sender.current != nil || (w.stored.Index >= uint64(c.status.Witness.Index) && !w.needsFrame) {
+	if w == nil || l.sender.current != nil || (w.cursor.Index >= uint64(c.status.Witness.Index) && !w.needsFrame) {
 		return
 	}
 	isAwaited := func(waiting waiter) bool { return uint64(waiting.index) > w.stored.Index }
@@ -61,7 +74,10 @@ func (l *leadership) startFrame() {
 	header := frame.Header
 	sendFrame := newFrameSender(c.startCall, frame, key, func() { l.handleRefusal(w) })
 	l.sender.startDelivery(&delivery{
-		nodes: header.Nodes, isLost: c.isLost,
+		nodes: header.Nodes,
+		isLost: func(node recoverylog.Node) bool {
+			return !w.isRepeating && w.stored.Index < uint64(c.getLogNodes().ChangedAt) && c.isLost(node)
+		},
 		send: func(node recoverylog.Node, address string, done func(error)) {
 			sendFrame(node, address, func(err error) {
 				if err == nil {
@@ -70,26 +86,36 @@ func (l *leadership) startFrame() {
 				done(err)
 			})
 		},
-		complete: func() {
-			changedAt := uint64(logNodes.ChangedAt)
-			w.needsFrame = w.stored.Index < changedAt && header.Last.Index >= changedAt
-			w.stored, l.progress.Epoch, l.progress.Stored = header.Last, w.epoch, header.Last
-			c.storedHeader.Store(&header)
-			c.adoptStored(header.Last)
-		},
+		complete: func(isStored bool) { l.completeFrame(w, &header, isStored) },
 	})
 }
 
+func (l *leadership) completeFrame(w *frameWriter, header *recoverylog.FrameHeader, isStored bool) {
+	changedAt := uint64(l.core.getLogNodes().ChangedAt)
+	hasChange := w.stored.Index < changedAt && header.Last.Index >= changedAt
+	switch {
+	case isStored && w.cursor == w.stored:
+		w.needsFrame, w.isRepeating = hasChange, w.isRepeating && !hasChange
+		w.stored, w.cursor, l.progress.Epoch, l.progress.Stored = header.Last, header.Last, w.epoch, header.Last
+		l.core.storedHeader.Store(header)
+		l.core.adoptStored(header.Last)
+	case hasChange:
+		w.cursor, w.isRepeating = w.stored, true
+	default:
+		w.cursor = header.Last
+	}
+}
+
 func (c *Core) buildFrame(w *frameWriter, logNodes *indexcmd.LogNodes) (*recoverylog.Frame, *model.DataKey, error) {
-	previousIndex, lastIndex := model.LogIndex(w.stored.Index), c.status.Witness.Index
+	previousIndex, lastIndex := model.LogIndex(w.cursor.Index), c.status.Witness.Index
 	if previousIndex < logNodes.ChangedAt {
 		lastIndex = min(lastIndex, logNodes.ChangedAt)
 	}
 	state := c.config.Index.GetState()
 	frame := &recoverylog.Frame{Header: recoverylog.FrameHeader{
-		Cluster: state.Cluster, Lineage: state.Lineage, Epoch: w.epoch, Previous: w.stored, Last: w.stored,
-		Nodes: logNodes.GetSetAfter(previousIndex), Members: c.status.Members,
-		NewestSegment: c.config.Index.GetNewestSegment(previousIndex),
+		Cluster: state.Cluster, Lineage: state.Lineage, Epoch: w.epoch, Previous: w.cursor, Last: w.cursor,
+		Nodes: w.getReceivers(logNodes, w.cursor.Index), Members: c.status.Members,
+		NewestSegment: c.config.Index.GetNewestSegment(model.LogIndex(w.stored.Index)),
 	}}
 	header, key := &frame.Header, findKey(c.config.Index.ListDataKeys(), state.SealingKey)
 	if lastIndex > previousIndex {
@@ -106,7 +132,7 @@ func (c *Core) buildFrame(w *frameWriter, logNodes *indexcmd.LogNodes) (*recover
 			frame.Entries, header.Last = recoverylog.SealEntries(key, entries), entries[len(entries)-1].ID
 		}
 	}
-	header.NextNodes = logNodes.GetSetAfter(model.LogIndex(header.Last.Index))
+	header.NextNodes = w.getReceivers(logNodes, header.Last.Index)
 	for _, node := range header.Nodes.Nodes {
 		header.Acknowledged = append(header.Acknowledged, w.acknowledged[node.Tail])
 	}

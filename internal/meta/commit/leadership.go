@@ -247,7 +247,7 @@ func (l *leadership) assessProblems() (problem, writeRefusal error) {
 	hasLogNodes := len(logNodes.Current.Nodes) > 0
 	switch {
 	case hasLogNodes && l.writer != nil:
-		return l.sender.assessQuorum(logNodes.GetSetAfter(model.LogIndex(l.writer.stored.Index)), true)
+		return l.sender.assessQuorum(l.writer.getReceivers(logNodes, l.writer.stored.Index), true)
 	case !hasLogNodes && l.progress.IsConfirmed && c.witnesses.sender.current != nil:
 		return c.witnesses.sender.assessQuorum(c.witnesses.sender.current.nodes, false)
 	case !hasLogNodes && l.progress.IsConfirmed:

@@ -12,8 +12,6 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
-	"photostore/internal/cluster/statusapi"
-	"photostore/internal/cluster/wire"
 )
 
 var scheduleCount = flag.Int("schedules", 300, "the number of seeds in TestRandomSchedulesKeepEveryShownEntry")
@@ -114,15 +112,8 @@ func (s *schedule) startDisaster() {
 	switch log := drawElement(s.world, s.groups[max(0, len(s.groups)-runningGroupCount):]).log; {
 	case len(s.groups) == 1 && s.restore == nil && s.drawChance(0.3):
 		// A lost file takes its promise with it, so no protocol could keep two groups apart that both used it.
-		t := drawElement(s.world, s.tails)
-		*t = tail{node: t.node}
-		t.node.Tail, s.hasReplacedTail = recoverylog.TailID(s.random.Uint64()), true
-		for _, g := range s.groups {
-			heartbeat := &wire.HeartbeatRequest{}
-			heartbeat.Registration.Disk, heartbeat.Registration.Address = t.node.Disk, t.node.Address
-			heartbeat.Report.Tail = &statusapi.Tail{ID: t.node.Tail}
-			_ = g.getLeader().core.ObserveHeartbeat(heartbeat) // A fenced leader refuses it.
-		}
+		s.replaceTail(drawElement(s.world, s.tails))
+		s.hasReplacedTail = true
 	case s.drawChance(0.4):
 		s.restore = s.newSearch()
 	default:

@@ -286,7 +286,7 @@ func (s *Search) storeEnd(frame recoverylog.Frame) {
 				s.beginRound(PhaseReading, 0)
 			}
 		}),
-		complete: func() {
+		complete: func(bool) {
 			switch next := frame.Header; {
 			case round != s.round:
 			case slices.Equal(next.Nodes.Nodes, next.NextNodes.Nodes):

@@ -62,10 +62,11 @@ type sendFunc func(node recoverylog.Node, address string, done func(error))
 type delivery struct {
 	nodes recoverylog.NodeSet
 	send  sendFunc
-	// isLost, unless nil, selects the nodes that will never answer a seal again. They count towards the quorum if the
-	// others cannot form one, because every seal quorum still contains a node that has the request.
-	isLost   func(recoverylog.Node) bool
-	complete func()
+	// isLost, unless nil, selects the nodes that are expected never to answer a seal again. If the others cannot form a
+	// quorum, the delivery ends once every seal quorum that is left contains a node that has the request.
+	isLost func(recoverylog.Node) bool
+	// complete is told whether a write quorum has the request without them.
+	complete func(isStored bool)
 
 	states     map[recoverylog.TailID]callState
 	hedgeAt    time.Time
@@ -153,7 +154,7 @@ func (s *sender) advance() {
 		}
 	}
 	s.current = nil
-	d.complete()
+	d.complete(d.nodes.IsWriteQuorum(isStored))
 }
 
 // extendDelivery calls nodes until a write quorum can be expected, and then extraCount more.

@@ -55,7 +55,7 @@ func (c *Core) advanceWitnesses() bool {
 			send: func(_ recoverylog.Node, address string, done func(error)) {
 				c.storeWitness(address, state, model.Witness{}, done)
 			},
-			complete: func() { c.copiedIndex = max(c.copiedIndex, witness.Index) },
+			complete: func(bool) { c.copiedIndex = max(c.copiedIndex, witness.Index) },
 		})
 	}
 	return c.copiedIndex > before

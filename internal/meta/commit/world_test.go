@@ -18,6 +18,7 @@ import (
 	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/ring/ringtest"
+	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus/replica"
 )
@@ -289,6 +290,18 @@ func (m *member) lookUpInQuorum(key string) {
 	})
 	if err == nil && len(response.Unstored) == 0 {
 		m.recordLookup(m.getLog(), key, response.State)
+	}
+}
+
+// replaceTail gives the node an empty file, which it reports to the leaders.
+func (w *world) replaceTail(t *tail) {
+	*t = tail{node: t.node}
+	t.node.Tail = recoverylog.TailID(w.random.Uint64())
+	for _, g := range w.groups {
+		heartbeat := &wire.HeartbeatRequest{}
+		heartbeat.Registration.Disk, heartbeat.Registration.Address = t.node.Disk, t.node.Address
+		heartbeat.Report.Tail = &statusapi.Tail{ID: t.node.Tail}
+		_ = g.getLeader().core.ObserveHeartbeat(heartbeat) // A fenced leader refuses it.
 	}
 }
 
