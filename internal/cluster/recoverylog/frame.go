@@ -25,7 +25,7 @@ type FrameHeader struct {
 	Cluster model.ClusterID `cbor:"1,keyasint"`
 	Lineage model.Lineage   `cbor:"2,keyasint,omitempty"`
 	Epoch   Epoch           `cbor:"3,keyasint"`
-	// The frame holds the entries after Previous through Last. A write quorum has stored Previous already.
+	// The frame holds the entries after Previous through Last.
 	Previous model.EntryID `cbor:"4,keyasint"`
 	Last     model.EntryID `cbor:"5,keyasint"`
 	// Nodes is in force at Previous, and receives the frame. NextNodes is in force after Last.
@@ -36,6 +36,9 @@ type FrameHeader struct {
 	Members []string `cbor:"8,keyasint,omitempty"`
 	// NewestSegment was committed at or before Previous. It is zero until the first checkpoint is complete.
 	NewestSegment SegmentRef `cbor:"9,keyasint,omitzero"`
+	// Stored, unless zero, was on a write quorum before the frame was sent. It is Previous, except after a gap and while
+	// the log leaves a set that has lost its quorum.
+	Stored model.EntryID `cbor:"501,keyasint,omitzero"`
 	// Acknowledged is empty, or has for each of Nodes the end of a frame of this epoch that it has synced, or zero.
 	Acknowledged []uint64 `cbor:"500,keyasint,omitempty"`
 }

@@ -97,15 +97,16 @@ func (n *node) openTail(config *Config) (closeTail func() error, err error) {
 	return func() error { return errors.Join(n.tail.file.Close(), lock.Close()) }, nil
 }
 
-// restoreWitness raises the saved witness to the start of the newest frame, which is stored. A group that was rolled
+// restoreWitness raises the saved witness to the stored entry that the newest frame names. A group that was rolled
 // back to before its first log nodes reads no tail file, and learns of the frames only from the heartbeats.
 func (s *tailServer) restoreWitness() {
 	state := s.node.meta.GetState()
 	tail, err := s.file.Seal(&wire.SealTailRequest{Cluster: state.Cluster})
-	if err != nil || tail.Newest == nil || tail.Newest.Lineage != state.Lineage || state.Witness.Group == 0 {
+	if err != nil || tail.Newest == nil || tail.Newest.Lineage != state.Lineage ||
+		state.Witness.Group == 0 || tail.Newest.Stored.Index == 0 {
 		return
 	}
-	stored := tail.Newest.Previous
+	stored := tail.Newest.Stored
 	state.Index = model.LogIndex(stored.Index)
 	state.Witness = model.Witness{Group: state.Witness.Group, Term: stored.Term, Index: state.Index}
 	s.node.meta.ObserveState(state)

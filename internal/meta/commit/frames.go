@@ -71,6 +71,7 @@ func (l *leadership) startFrame() {
 	if err != nil {
 		return // The member is stopping.
 	}
+	frame.Header.Stored = l.progress.Stored
 	header := frame.Header
 	sendFrame := newFrameSender(c.startCall, frame, key, func() { l.handleRefusal(w) })
 	l.sender.startDelivery(&delivery{

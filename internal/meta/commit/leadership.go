@@ -144,8 +144,8 @@ func (l *leadership) advanceSearch(logNodes *indexcmd.LogNodes) {
 	}
 	l.isConfirmedBySeal = l.isConfirmedBySeal || !l.progress.IsConfirmed
 	l.confirmTerm("the log nodes are sealed")
-	if end != nil && end.Previous.Index > l.progress.Stored.Index {
-		l.progress.Stored = end.Previous
+	if end != nil && end.Stored.Index > l.progress.Stored.Index {
+		l.progress.Stored = end.Stored
 	}
 	if phase == PhaseDone {
 		start := c.findEntry(getEarliestStart(logNodes))
