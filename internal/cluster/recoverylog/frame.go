@@ -48,6 +48,12 @@ func (h *FrameHeader) Compare(other *FrameHeader) int {
 	return cmp.Or(h.GetPosition().Compare(other.GetPosition()), cmp.Compare(h.Previous.Index, other.Previous.Index))
 }
 
+// EndsAfter compares the lineages, and then the last indexes. Either header may be nil, which is the earliest.
+func (h *FrameHeader) EndsAfter(other *FrameHeader) bool {
+	return h != nil &&
+		(other == nil || cmp.Or(cmp.Compare(h.Lineage, other.Lineage), cmp.Compare(h.Last.Index, other.Last.Index)) > 0)
+}
+
 // FindAcknowledged returns a position that the tail file is known to have reached. Its index is zero if there is none.
 func (h *FrameHeader) FindAcknowledged(tail TailID) Position {
 	index := slices.IndexFunc(h.Nodes.Nodes, func(node Node) bool { return node.Tail == tail })

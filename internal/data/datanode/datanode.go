@@ -26,6 +26,7 @@ import (
 	"photostore/internal/data/blobstore"
 	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/flashcache"
+	"photostore/internal/data/logdir"
 	"photostore/internal/data/reconcile"
 )
 
@@ -73,6 +74,7 @@ type node struct {
 	meta         *metaclient.Client
 	keys         *keySynchronizer
 	tail         *tailServer
+	anchor       *logdir.Anchor
 	queue        *diskqueue.Queue
 	reconciler   *reconcile.Reconciler
 	maintainer   *Maintainer
@@ -136,6 +138,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, closeTail()) }()
+	n.anchor = logdir.OpenAnchor(config.FS, config.Directory, config.Logger)
 	defer n.startFlash(&config)()
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
@@ -205,6 +208,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodEraseGarbage.Handle(server, n.handleEraseGarbage)
 	wire.MethodSyncDataKeys.Handle(server, n.handleSyncDataKeys)
 	wire.MethodReadDataKeys.Handle(server, n.handleReadDataKeys)
+	wire.MethodReadLogEvidence.Handle(server, n.handleReadLogEvidence)
 	wire.MethodGetStartID.Handle(server, n.handleGetStartID)
 	n.registerWitnessHandler(server)
 	n.tail.registerHandlers(server)
@@ -219,7 +223,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	var background sync.WaitGroup
 	for _, run := range []func(context.Context){
 		n.sendHeartbeats, n.sampleRequests, n.checkDisk, n.reconciler.Run, n.maintainer.Run, n.keys.run,
-		n.eraseFormerFlash, n.checkAddress, n.announceDisk, n.tail.run,
+		n.eraseFormerFlash, n.checkAddress, n.announceDisk, n.tail.run, n.saveAnchors,
 	} {
 		background.Go(func() { run(ctx) })
 	}

@@ -160,14 +160,19 @@ func (o *Options) readBinding(path string) (bound binding, err error) {
 
 func (o *Options) writeBinding(path string, bound binding) error {
 	content, err := json.Marshal(bound)
+	if err != nil {
+		return err
+	}
+	return replaceFile(o.FS, path, content)
+}
+
+func replaceFile(fileSystem vfs.FS, path string, content []byte) error {
+	err := fsync.WriteFile(fileSystem, path+temporarySuffix, content)
 	if err == nil {
-		err = fsync.WriteFile(o.FS, path+temporarySuffix, content)
+		err = fileSystem.Rename(path+temporarySuffix, path)
 	}
 	if err == nil {
-		err = o.FS.Rename(path+temporarySuffix, path)
-	}
-	if err == nil {
-		err = fsync.SyncDirectory(o.FS, o.FS.PathDir(path))
+		err = fsync.SyncDirectory(fileSystem, fileSystem.PathDir(path))
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)

@@ -30,7 +30,8 @@ func (f Finder) ReadEnd(ctx context.Context) (*recoverylog.FrameHeader, error) {
 	return f.runSearch(ctx, commit.PhaseFound)
 }
 
-// SealEnd begins a new epoch, and returns the last frame once it is stored under that.
+// SealEnd begins a new epoch, and returns the last frame once it is stored under that. If ctx ends for lack
+// of a write quorum, it returns that frame too. The restored group then stores it, as after any cold start.
 func (f Finder) SealEnd(ctx context.Context) (*recoverylog.FrameHeader, error) {
 	return f.runSearch(ctx, commit.PhaseDone)
 }
@@ -56,7 +57,9 @@ func (f Finder) runSearch(ctx context.Context, finalPhase commit.Phase) (*recove
 	mutex.Lock()
 	defer mutex.Unlock()
 	for search.GetPhase() != finalPhase {
-		if ctx.Err() != nil {
+		if ctx.Err() != nil && search.GetPhase() == commit.PhaseStoring {
+			break
+		} else if ctx.Err() != nil {
 			return nil, describeFailure(ctx, search)
 		} else if search.GetPhase() == commit.PhaseFound {
 			search.Seal()

@@ -137,8 +137,12 @@ func (r *restorer) stageState(
 		return err
 	})
 	if errors.Is(err, logchain.ErrGap) || errors.Is(err, restore.ErrUnknownEnd) {
+		lastResort := "the last resort is `photostore restore --accept-loss`, with the newest backup"
+		if request.AcceptsLoss {
+			lastResort = "give the directory of the newest backup, or without one run `photostore init --adopt`"
+		}
 		err = fmt.Errorf("%w; start every data node that still has its disk, and repeat the command. "+
-			"If that fails too, the last resort is `photostore restore --accept-loss`, with the newest backup", err)
+			"If that fails too, %s", err, lastResort)
 	}
 	r.progress.Store("")
 	return position, response, err

@@ -143,21 +143,35 @@ func (r *rebuild) findEnd(ctx context.Context) error {
 	r.end = end
 	if err != nil && r.precedesLog(ctx) {
 		return errPrecedesLog // The data nodes have started meanwhile.
-	} else if err != nil && r.AcceptsLoss {
-		r.reader.Disks = r.listDisks()
-		if newest, _ := r.reader.FindNewestFrame(ctx, r.cluster); newest != nil {
-			end, err = newest, nil
+	} else if r.AcceptsLoss {
+		if end = r.findLatestKnownEnd(ctx, end); end != nil {
+			err = nil
 		}
 	}
 	if err == nil && r.CheckEnd != nil {
 		if err = r.CheckEnd(ctx, end); err == nil && !r.AcceptsLoss {
 			r.refreshDisks(ctx)
 			finder.ListKeys = func() []model.DataKey { return r.reader.Keys }
-			end, err = search(finder.SealEnd)
+			if end, err = search(finder.SealEnd); err == nil {
+				r.refreshDisks(ctx)
+				err = r.reader.CheckEnd(ctx, end)
+			}
 		}
 	}
 	r.end = end
 	return err
+}
+
+// findLatestKnownEnd needs no quorum, and no log directory. found and the result may be nil.
+func (r *rebuild) findLatestKnownEnd(ctx context.Context, found *recoverylog.FrameHeader) *recoverylog.FrameHeader {
+	r.reader.Disks = r.listDisks()
+	if found == nil {
+		found, _ = r.reader.FindNewestFrame(ctx, r.cluster)
+	}
+	if anchor := r.reader.FindNewestAnchor(ctx); anchor.EndsAfter(found) {
+		return anchor
+	}
+	return found
 }
 
 // precedesLog reports whether the backup precedes model.Format5, every data node that it has as up answers, and

@@ -1,0 +1,40 @@
+package datanode
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
+)
+
+// anchorInterval is at most the shortest grace period, after which a replaced segment is collected.
+const anchorInterval = time.Second
+
+// saveAnchors records each new segment on the data disk. Otherwise only the frames in the log directory name it.
+func (n *node) saveAnchors(ctx context.Context) {
+	if !n.tail.hasLogDirectory {
+		return
+	}
+	errorLog := rate.Sometimes{Interval: errorLogInterval}
+	wait.Repeat(ctx, anchorInterval, func() {
+		state, err := n.tail.file.Seal(&wire.SealTailRequest{})
+		if err != nil || state.Newest == nil || n.store.GetUsage().Failure != nil {
+			return // The node's report names a failed file or disk.
+		}
+		if err := n.anchor.SaveHeader(state.Newest); err != nil {
+			errorLog.Do(func() { n.logger.Warn("cannot record the newest segment on the data disk", "error", err) })
+		}
+	})
+}
+
+func (n *node) handleReadLogEvidence(_ context.Context, disk *model.DiskID) (*wire.LogEvidence, error) {
+	if err := n.checkDiskID(*disk); err != nil {
+		return nil, err
+	}
+	state := n.meta.GetState()
+	return &wire.LogEvidence{Lineage: state.Lineage, Index: state.Index, Anchor: n.anchor.GetHeader()}, nil
+}

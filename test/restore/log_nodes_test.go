@@ -1,0 +1,84 @@
+package restore
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
+)
+
+// One SSD can hold both the index and the log directories, so that only the hard disks know of the later changes.
+func TestRestoreRefusesLogDirectoriesThatWereRolledBack(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, LogBytes: 16 << 20})
+	dataNodes := c.ListNames(harness.RoleData)
+	ssd, snapshot := filepath.Dir(c.Dev.GetSSDDirectory("data-1")), t.TempDir()
+	earlier := c.photos.PutRandomObject("earlier", 100)
+	c.Terminate(dataNodes...)
+	require.NoError(t, os.CopyFS(snapshot, os.DirFS(ssd)))
+	c.Start(dataNodes...)
+	c.WaitUntilSettled()
+	later := c.photos.PutRandomObject("later", 100)
+	time.Sleep(2 * time.Second) // The data nodes save their witnesses once a second, and when they stop.
+	c.Terminate(dataNodes...)
+	c.WipeMetadata()
+	require.NoError(t, os.RemoveAll(ssd))
+	require.NoError(t, os.CopyFS(ssd, os.DirFS(snapshot)))
+	c.Start(dataNodes...)
+
+	refusal := c.TryRun("restore").Stderr
+	require.Contains(t, refusal, "the recovery log has a gap")
+	require.Contains(t, refusal, "--log-dir")
+
+	c.restoreWithLoss()
+	c.photos.RequireObject("earlier", earlier)
+	c.requireSalvagedObject("later", later)
+}
+
+// Two of four log nodes know the end of the log, but are no write quorum.
+func TestRestoreNeedsNoWriteQuorumOfLogNodes(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 4})
+	c.WaitUntilSettled()
+	c.makeChanges("photo")
+	expected := c.describeState()
+	c.KillAll()
+	c.Wipe("data-1")
+	c.Wipe("data-2")
+	c.WipeMetadata()
+	c.Start(slices.Concat(c.ListNames(harness.RoleData), []string{"gateway-1"})...)
+	c.restoreAndCompare(expected)
+}
+
+func TestAcceptedLossFindsTheCheckpointWithoutAnyLogDirectory(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, LogBytes: 16 << 20})
+	dataNodes := c.ListNames(harness.RoleData)
+	earlier := c.photos.PutRandomObject("earlier", 100)
+	c.replaceCheckpoint()
+	later := c.photos.PutRandomObject("later", 100)
+	time.Sleep(2 * time.Second) // The data nodes record the newest segment once a second.
+	c.Kill(dataNodes...)
+	c.WipeMetadata()
+	require.NoError(t, os.RemoveAll(filepath.Dir(c.Dev.GetSSDDirectory("data-1"))))
+	c.Start(dataNodes...)
+
+	c.restoreWithLoss()
+	c.photos.RequireObject("earlier", earlier)
+	c.requireSalvagedObject("later", later)
+}
+
+func (c *recoverableCluster) restoreWithLoss() {
+	c.Run("restore", "--accept-loss")
+	c.Run("finish-restore")
+	c.Run("open")
+	c.WaitForReadiness("gateway-1")
+}
+
+func (c *recoverableCluster) requireSalvagedObject(key string, expected []byte) {
+	salvaged := *c.photos
+	salvaged.Name = "salvaged-photos"
+	salvaged.RequireObject(key, expected)
+}
