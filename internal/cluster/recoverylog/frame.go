@@ -36,8 +36,8 @@ type FrameHeader struct {
 	Members []string `cbor:"8,keyasint,omitempty"`
 	// NewestSegment was committed at or before Previous. It is zero until the first checkpoint is complete.
 	NewestSegment SegmentRef `cbor:"9,keyasint,omitzero"`
-	// Stored, unless zero, was on a write quorum before the frame was sent. It is Previous, except after a gap and while
-	// the log leaves a set that has lost its quorum.
+	// Stored, unless zero, was on a write quorum before the frame was sent. It is Previous, except after a gap and
+	// while the log leaves a set that has lost its quorum.
 	Stored model.EntryID `cbor:"501,keyasint,omitzero"`
 	// Acknowledged is empty, or has for each of Nodes the end of a frame of this epoch that it has synced, or zero.
 	Acknowledged []uint64 `cbor:"500,keyasint,omitempty"`

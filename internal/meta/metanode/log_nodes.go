@@ -19,7 +19,8 @@ func (n *leaderTerm) GetLogView() *controller.LogView {
 		view.SegmentEnd = 1 // No segment counts until a stored frame names it.
 	}
 	if header := n.commits.GetStoredHeader(); header != nil {
-		view.Epoch, view.SegmentEnd = header.Epoch, max(view.SegmentEnd, model.LogIndex(header.NewestSegment.Last.Index))
+		view.Epoch = header.Epoch
+		view.SegmentEnd = max(view.SegmentEnd, model.LogIndex(header.NewestSegment.Last.Index))
 	}
 	return view
 }
