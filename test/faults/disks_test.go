@@ -22,14 +22,24 @@ const (
 	minFlippedFileSize = 4 << 10
 )
 
-// wipeDisk keeps the directory itself, which may be a mount point.
 func (r *run) wipeDisk(node string) func() {
 	undo := r.killNode(node)
 	for _, directory := range r.listNodeDirectories(node) {
-		r.runProgram("find", directory, "-mindepth", "1", "-delete")
-		r.syncDisk(directory)
+		r.emptyDirectory(directory)
 	}
 	return undo
+}
+
+func (r *run) wipeLogDirectory(node string) func() {
+	undo := r.killNode(node)
+	r.emptyDirectory(r.cluster.Dev.GetSSDDirectory(node))
+	return undo
+}
+
+// emptyDirectory keeps the directory itself, which may be a mount point.
+func (r *run) emptyDirectory(directory string) {
+	r.runProgram("find", directory, "-mindepth", "1", "-delete")
+	r.syncDisk(directory)
 }
 
 // diskCopy holds a copy of each directory of listNodeDirectories.

@@ -18,6 +18,9 @@ import (
 	"photostore/test/harness"
 )
 
+// maxInterruptionDelay exceeds the usual duration of a restore.
+const maxInterruptionDelay = 5 * time.Second
+
 // groupLoss is the state between the crash of every metadata node and the end of the restore.
 type groupLoss struct {
 	// disks holds a copy of each member's directory as the crash left it.
@@ -66,12 +69,15 @@ func (r *run) wipeGroup(string) func() {
 	return r.restoreGroup(loss)
 }
 
-// rollBackGroup restores the members as they are, since none of them can serve.
+// rollBackGroup restores the members as they are, since none of them can serve. Sometimes one is empty.
 func (r *run) rollBackGroup(string) func() {
 	r.saveOldGroup()
 	loss := r.crashGroup()
 	for _, name := range r.cluster.ListNames(harness.RoleMeta) {
 		r.rollBackDisk(name)
+	}
+	if r.powerRandom.IntN(3) == 0 {
+		r.wipeDisk(fmt.Sprint("meta-", 1+r.powerRandom.IntN(*metaNodesFlag)))
 	}
 	return r.restoreGroup(loss)
 }
@@ -118,7 +124,12 @@ func (r *run) restoreGroup(loss groupLoss) (undo func()) {
 	r.requireRestoreAdvice()
 	r.compareChecksums(loss)
 	start := time.Now()
-	require.Contains(r.t, r.cluster.Run("restore"), "Restored the exact index")
+	expected := "Restored the exact index"
+	if r.powerRandom.IntN(3) == 0 {
+		r.interruptRestore(loss)
+		expected += "|An earlier restore has created this metadata group"
+	}
+	require.Regexp(r.t, expected, r.cluster.Run("restore"))
 	r.logEvent("restored in %v", time.Since(start).Round(time.Millisecond))
 	r.restoreCount++
 	// A member of the former group would be fenced, which the fault "rollback" does not expect.
@@ -127,6 +138,19 @@ func (r *run) restoreGroup(loss groupLoss) (undo func()) {
 	}
 	r.requireService()
 	return func() { r.startStoppedNodes() }
+}
+
+// interruptRestore cuts the power of all nodes during a restore, or just after it.
+func (r *run) interruptRestore(loss groupLoss) {
+	command := r.cluster.NewCommand(r.cluster.Dev.Executable, "restore")
+	require.NoError(r.t, command.Start())
+	delay := time.Duration(r.powerRandom.Int64N(int64(maxInterruptionDelay)))
+	time.Sleep(delay)
+	r.cutPower(r.listAllNodes()...)
+	_ = command.Process.Kill() // It may have ended.
+	r.logEvent("power loss %v into the restore, which ended with: %v", delay, command.Wait())
+	r.faultCounts["cluster:interrupted-restore"]++
+	r.startStoppedNodes(loss.deadNodes...)
 }
 
 // requireRestoreAdvice requires that the status names the command which ends the outage.

@@ -18,10 +18,11 @@ type fault struct {
 	// service is what the store must provide during the fault.
 	service service
 	// isDestructive means that the node loses stored data, which must be repaired before the next episode.
-	isDestructive   bool
-	needsDisk       bool
-	needsNamespaces bool
-	needsZones      bool
+	isDestructive     bool
+	needsDisk         bool
+	needsNamespaces   bool
+	needsLogDirectory bool
+	needsZones        bool
 }
 
 // clusterRole is the role of a planned fault that has no single node.
@@ -40,6 +41,7 @@ func listNodeFaults() []fault {
 		{name: "wipe", inject: (*run).wipeDisk, needsDisk: true, isDestructive: true},
 		{name: "rollback", inject: (*run).rollBackDisk, needsDisk: true, isDestructive: true},
 		{name: "bit-flips", inject: (*run).flipBits, needsDisk: true, isDestructive: true},
+		{name: "log-directory-wiped", inject: (*run).wipeLogDirectory, needsLogDirectory: true, isDestructive: true},
 		{name: "full-disk", inject: (*run).fillDisk, needsDisk: true, needsNamespaces: true},
 		{name: "slow-fsync", inject: (*run).delaySyncs, needsDisk: true, needsNamespaces: true},
 		{name: "failed-fsync", inject: (*run).failSyncs, needsDisk: true, needsNamespaces: true},
@@ -68,7 +70,8 @@ func listOutages() []fault {
 // drawFault returns false if no candidate is enabled for the role.
 func (r *run) drawFault(candidates []fault, role devcluster.Role) (fault, bool) {
 	candidates = slices.DeleteFunc(candidates, func(f fault) bool {
-		return !r.canInject(f) || (f.needsDisk && role == harness.RoleGateway)
+		return !r.canInject(f) || (f.needsDisk && role == harness.RoleGateway) ||
+			(f.needsLogDirectory && (role != harness.RoleData || r.cluster.GetLayout().Options.LogBytes == 0))
 	})
 	if len(candidates) == 0 {
 		return fault{}, false
