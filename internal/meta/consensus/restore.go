@@ -109,8 +109,11 @@ func FindWorkingGroup(reports []wire.MemberReport) (working *wire.MemberReport) 
 	for _, report := range reports {
 		voters := slices.DeleteFunc(slices.Clone(report.Members),
 			func(member model.Member) bool { return member.IsLearner })
-		able := slices.DeleteFunc(slices.Clone(reports),
-			func(other wire.MemberReport) bool { return other.Group != report.Group || !other.CanVote() })
+		// The candidate's member list decides, since a restarted voter may not have applied its promotion yet.
+		able := slices.DeleteFunc(slices.Clone(reports), func(other wire.MemberReport) bool {
+			other.Members = report.Members
+			return other.Group != report.Group || !other.CanVote()
+		})
 		if report.CanLead() && (report.IsLeader || (working == nil && 2*len(able) > len(voters))) {
 			working = &report
 		}

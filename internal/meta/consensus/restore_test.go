@@ -26,3 +26,15 @@ func TestGroupWorksOnlyIfOneLogReachesTheKnownCommit(t *testing.T) {
 	require.NotNil(t, FindWorkingGroup(reports))
 	require.ErrorContains(t, CheckFormerReports(reports, nil, len(members)), "still form a majority")
 }
+
+// A power loss returns a member to an earlier member list, until it has applied its log again.
+func TestVotersOfTheCandidateCountBeforeTheyApplyTheirPromotion(t *testing.T) {
+	voters := []model.Member{{ID: 1}, {ID: 2}, {ID: 3}}
+	learners := []model.Member{{ID: 1}, {ID: 2, IsLearner: true}, {ID: 3, IsLearner: true}}
+	reports := []wire.MemberReport{
+		{Group: 1, ID: 1, Members: voters}, {Group: 1, ID: 2, Members: learners}, {Group: 1, ID: 3, Members: learners},
+	}
+	require.NotNil(t, FindWorkingGroup(reports))
+	reports[1].ID, reports[2].ID = 4, 5
+	require.Nil(t, FindWorkingGroup(reports))
+}
