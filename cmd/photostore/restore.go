@@ -96,7 +96,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	defer transport.Close()
 	request := &wire.RestoreRequest{
 		Addresses: c.Meta, Directory: cmp.Or(c.Revert, c.Directory), RecoveryKey: wire.SecretText(recoveryKeyText),
-		AcceptsLoss: c.AcceptLoss, AreFormerMembersStopped: c.FormerMembersStopped, Cluster: model.ClusterID(c.ClusterID),
+		AcceptsLoss: c.AcceptLoss, AreFormerMembersStopped: c.FormerMembersStopped,
+		Cluster: model.ClusterID(c.ClusterID),
 	}
 	switch {
 	case c.isRewind():

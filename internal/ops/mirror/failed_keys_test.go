@@ -134,15 +134,7 @@ func TestKnownBugDeleteFreesAFullDestinationBehindWaitingUploads(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
 		s.changeAndWait("obsolete", "content")
-		s.runLocked(func() {
-			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
-				isFull := isUpload(request) && s.destination["obsolete"] != ""
-				if isFull {
-					writer.WriteHeader(http.StatusServiceUnavailable)
-				}
-				return isFull
-			}
-		})
+		s.runLocked(func() { s.interceptRequest = s.refuseUploadBesideObsoleteObject })
 		for index := range m.Concurrency {
 			s.changeAndWait(fmt.Sprint("photo-", index), "content")
 		}

@@ -149,6 +149,15 @@ func respondNoSuchBucket(writer http.ResponseWriter, _ *http.Request) bool {
 	return true
 }
 
+// refuseUploadBesideObsoleteObject makes the destination full while it has the key "obsolete".
+func (s *mockSites) refuseUploadBesideObsoleteObject(writer http.ResponseWriter, request *http.Request) bool {
+	isFull := isUpload(request) && s.destination["obsolete"] != ""
+	if isFull {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}
+	return isFull
+}
+
 func TestFullDestinationDoesNotProlongAnAcceptedHold(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -159,13 +168,7 @@ func TestFullDestinationDoesNotProlongAnAcceptedHold(t *testing.T) {
 		s.changeAndWait("obsolete", "")
 		s.runLocked(func() {
 			s.source = map[string]string{"first": "content", "second": "content"}
-			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
-				isFull := isUpload(request) && s.destination["obsolete"] != ""
-				if isFull {
-					writer.WriteHeader(http.StatusServiceUnavailable)
-				}
-				return isFull
-			}
+			s.interceptRequest = s.refuseUploadBesideObsoleteObject
 		})
 		require.NoError(t, m.restartAtEndOfLog(t.Context(), false))
 		time.Sleep(time.Minute)
@@ -205,15 +208,7 @@ func TestHeldReplacementsDoNotBlockHeldDeletesAtAFullDestination(t *testing.T) {
 		replaceObjects("overwritten")
 		time.Sleep(2 * logReadDuration)
 		s.changeAndWait("obsolete", "")
-		s.runLocked(func() {
-			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
-				isFull := isUpload(request) && s.destination["obsolete"] != ""
-				if isFull {
-					writer.WriteHeader(http.StatusServiceUnavailable)
-				}
-				return isFull
-			}
-		})
+		s.runLocked(func() { s.interceptRequest = s.refuseUploadBesideObsoleteObject })
 		require.NoError(t, AcceptSource(m.Directory))
 		time.Sleep(time.Minute)
 		s.runLocked(func() { require.Equal(t, s.source, s.destination) })
