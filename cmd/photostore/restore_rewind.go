@@ -54,6 +54,7 @@ func (c *restoreCommand) restoreLostIndex(
 			return nil // rewindObjects reports a cluster that does not serve.
 		}
 	}
+	request.NeedsExactIndex = true
 	response, err := c.callRestore(ctx, transport, request)
 	if err != nil {
 		return err

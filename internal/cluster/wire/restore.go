@@ -49,6 +49,8 @@ type RestoreRequest struct {
 	AreFormerMembersStopped bool `cbor:"541,keyasint,omitempty"`
 	// Cluster, unless zero, is the only cluster whose backup and data nodes may be used.
 	Cluster model.ClusterID `cbor:"660,keyasint,omitempty"`
+	// NeedsExactIndex refuses the backup of a cluster that never had a recovery log.
+	NeedsExactIndex bool `cbor:"662,keyasint,omitempty"`
 }
 
 // RestoreResponse describes a completed restore.

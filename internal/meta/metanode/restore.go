@@ -129,6 +129,10 @@ func (r *restorer) stageState(
 	}
 	config := index.Config{Directory: scratchDirectory, CacheBytes: r.cacheBytes, Logger: r.logger}
 	err = source.UseIndex(ctx, config, func(rebuilt *index.Index, isExact bool) (err error) {
+		if request.NeedsExactIndex && !isExact {
+			return errors.New("the cluster was lost before its upgrade to format 5, so only a restore with " +
+				"--accept-loss can return to an earlier state")
+		}
 		if err := checkpoint.Discard(vfs.Default, stagedDirectory); err != nil {
 			return err
 		}

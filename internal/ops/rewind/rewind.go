@@ -152,7 +152,8 @@ func (r *rewinder) readStart(ctx context.Context) error {
 		return fmt.Errorf("the backup is of cluster %016x, but this is cluster %016x", formerState.Cluster,
 			state.Cluster)
 	case state.Format < model.Format5:
-		return fmt.Errorf("the cluster has format %d, expected %d; finish the upgrade", state.Format, model.Format5)
+		return fmt.Errorf("the cluster has format %d, expected %d; finish the upgrade, or restore the backup with "+
+			"--accept-loss on empty metadata nodes", state.Format, model.Format5)
 	}
 	clock, _, err := indexread.RunQuery(ctx, r.cluster, indexquery.Query{Clock: true})
 	if err == nil {
