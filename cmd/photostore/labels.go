@@ -27,6 +27,9 @@ func (l *domainLabel) UnmarshalText(text []byte) error {
 	if ring.FoldLabel(string(text)) != "" {
 		*l = domainLabel(strings.TrimSpace(string(text)))
 	}
+	if len(*l) > ring.MaxLabelSize {
+		return fmt.Errorf("the label has %d bytes; the limit is %d", len(*l), ring.MaxLabelSize)
+	}
 	return nil
 }
 

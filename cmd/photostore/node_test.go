@@ -64,6 +64,20 @@ func TestStatusNamesTheRiskAndTheNextCommand(t *testing.T) {
 	}
 }
 
+func TestStatusShowsTheMaintenanceOfNodesThatAreUp(t *testing.T) {
+	nodes := []statusapi.DataNodeStatus{
+		{State: "up", MaintenanceSeconds: 3600}, {State: "up", MaintenanceSeconds: 60}, {State: "up"},
+	}
+	require.Contains(t, formatDataNodes(nodes), "3 up; 2 in maintenance for up to 1h0m0s; ")
+	require.NotContains(t, formatDataNodes(nodes[2:]), "maintenance")
+}
+
+func TestLabelThatTheLeaderWouldRefuseIsAnError(t *testing.T) {
+	var label domainLabel
+	require.NoError(t, label.UnmarshalText([]byte(strings.Repeat("x", 255)+"\r\n")))
+	require.ErrorContains(t, label.UnmarshalText([]byte(strings.Repeat("x", 256))), "256 bytes; the limit is 255")
+}
+
 func TestRetirementIsDoneOnlyWhenTheNodeIsRetired(t *testing.T) {
 	status, ids := newDegradedStatus(), []model.NodeID{1}
 	progress, isDone, err := describeRetirement(status, ids)

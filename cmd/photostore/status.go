@@ -276,8 +276,12 @@ func formatTraffic(traffic statusapi.Traffic) string {
 func formatDataNodes(nodes []statusapi.DataNodeStatus) string {
 	var states []string
 	var storedBytes int64
+	var maintenances []time.Duration
 	for _, node := range nodes {
 		states = append(states, node.State)
+		if node.MaintenanceSeconds > 0 {
+			maintenances = append(maintenances, time.Duration(node.MaintenanceSeconds)*time.Second)
+		}
 		if node.VnodeCount+node.RetainedVnodes > 0 {
 			storedBytes += node.BlobBytes
 		}
@@ -285,7 +289,11 @@ func formatDataNodes(nodes []statusapi.DataNodeStatus) string {
 	isIncomplete := slices.ContainsFunc(nodes, func(node statusapi.DataNodeStatus) bool {
 		return !node.IsUsageKnown && node.VnodeCount+node.RetainedVnodes > 0
 	})
-	return fmt.Sprintf("%s; %s%s in replicas", formatStateCounts(states),
+	counts := formatStateCounts(states)
+	if len(maintenances) > 0 {
+		counts += fmt.Sprintf("; %d in maintenance for up to %s", len(maintenances), slices.Max(maintenances))
+	}
+	return fmt.Sprintf("%s; %s%s in replicas", counts,
 		selectText(isIncomplete, "at least ", ""), formatBytes(storedBytes))
 }
 

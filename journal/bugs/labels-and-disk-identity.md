@@ -33,3 +33,17 @@ Substitutes in empty partitions are confirmed at once, and only a rebalancing re
 **Fix.** The leader records every heartbeat that it refuses, whatever the reason, and reports a refusal that outlasts the failure detection.
 
 **Test.** `TestRefusedNodeIsInTheStatusWhileItRuns` in `internal/meta/controller`.
+
+## The status promised the loss of a zone on labels that proved nothing
+
+**Symptom.** `Can lose` named a zone while no gateway had one, and while two of three metadata nodes stated the same host and different zones.
+A host with a mistyped zone became a fourth zone under `SAFE`, without a warning. `rack-01` and `rack-1` were two racks.
+
+**Cause.** A missing or contradictory label was read in the cluster's favour.
+
+**Fix.** A gateway without a zone counts as lost, like a metadata node. A host in two domains withdraws the promise for that level. The status names
+a zone of one host beside larger ones, and labels are compared without leading zeros.
+
+**Limit.** A zone that is mistyped on several hosts, or on a metadata node or gateway with a host of its own, looks like a real one.
+
+**Tests.** `TestStatusSaysWhichLossesAreTolerated` and `TestStatusNamesAMistypedZone` in `internal/meta/controller`.

@@ -45,8 +45,8 @@ const brailleBlank = '\u2800'
 // a visible letter, digit or symbol.
 //
 // Two spellings of one rack must not count as two racks, whereas merging two racks only makes placement stricter.
-// So the result ignores case, accents, whitespace, punctuation and invisible characters, and does not distinguish
-// characters that look alike. A separator between two digits is kept: "1-11" and "11-1" differ.
+// So the result ignores case, accents, whitespace, punctuation, leading zeros and invisible characters, and does not
+// distinguish characters that look alike. A separator between two digits is kept: "1-11" and "11-1" differ.
 //
 // The result depends on the Unicode tables of the build, so it is never stored, and no replicated rule uses it.
 func FoldLabel(label string) string {
@@ -66,7 +66,20 @@ func FoldLabel(label string) string {
 			previous, hasSeparator = character, false
 		}
 	}
-	return folded.String()
+	return removeLeadingZeros(folded.String())
+}
+
+// removeLeadingZeros keeps the last digit of each number.
+func removeLeadingZeros(text string) string {
+	isDigit := func(character byte) bool { return '0' <= character && character <= '9' }
+	kept := make([]byte, 0, len(text))
+	for index := range len(text) {
+		beginsNumber := len(kept) == 0 || !isDigit(kept[len(kept)-1])
+		if text[index] != '0' || !beginsNumber || index+1 == len(text) || !isDigit(text[index+1]) {
+			kept = append(kept, text[index])
+		}
+	}
+	return string(kept)
 }
 
 func isASCII(text string) bool {

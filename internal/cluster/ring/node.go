@@ -29,7 +29,8 @@ const (
 	MaxWeight = 1 << 30
 	// MaxNodeCount bounds the nodes that are not forgotten.
 	MaxNodeCount = 10_000
-	maxLabelSize = 255
+	// MaxLabelSize bounds the bytes of a name, an address and each label.
+	MaxLabelSize = 255
 )
 
 // Registration is what a data node's process states about itself.
@@ -158,10 +159,10 @@ func (r *Registration) validate() error {
 			"registration of data node %q needs a disk ID, a start ID, a name and an address",
 			r.Name)
 	}
-	if size := max(len(r.Name), len(r.Address), len(r.Host), len(r.Rack), len(r.Zone)); size > maxLabelSize {
+	if size := max(len(r.Name), len(r.Address), len(r.Host), len(r.Rack), len(r.Zone)); size > MaxLabelSize {
 		return model.Errorf(model.CodeInvalidArgument,
 			"a data node's name, address, host, rack or zone has %d bytes; the limit is %d",
-			size, maxLabelSize)
+			size, MaxLabelSize)
 	}
 	return validateWeight(r.Weight)
 }

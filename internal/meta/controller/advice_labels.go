@@ -9,14 +9,22 @@ import (
 	"photostore/internal/cluster/statusapi"
 )
 
+// minUsualHostCount is the size of a zone beside which a zone of one host is suspicious.
+const minUsualHostCount = 3
+
 // adviseOnLabels names the labels of failure domains that are probably wrong or missing.
 func adviseOnLabels(status *statusapi.Status) []statusapi.Advice {
-	members := slices.DeleteFunc(slices.Clone(status.DataNodes),
-		func(node statusapi.DataNodeStatus) bool { return node.TargetVnodes == 0 })
+	members := listMembers(status)
 	return slices.Concat(adviseOnMissingZones(status), adviseOnMetadataZones(status), adviseOnSpellings(members),
 		adviseOnSplitHosts(members, "rack", func(node statusapi.DataNodeStatus) string { return node.Rack }),
 		adviseOnSplitHosts(members, "zone", func(node statusapi.DataNodeStatus) string { return node.Zone }),
-		adviseOnMissingRacks(members))
+		adviseOnMissingRacks(members), adviseOnSmallZones(listLabels(members)))
+}
+
+// listMembers returns the data nodes that have a share.
+func listMembers(status *statusapi.Status) []statusapi.DataNodeStatus {
+	return slices.DeleteFunc(slices.Clone(status.DataNodes),
+		func(node statusapi.DataNodeStatus) bool { return node.TargetVnodes == 0 })
 }
 
 func adviseOnMissingZones(status *statusapi.Status) []statusapi.Advice {
@@ -154,6 +162,40 @@ func adviseOnMissingRacks(members []statusapi.DataNodeStatus) []statusapi.Advice
 		Problem: formatNames(names) + ": no rack, unlike other data nodes, so each host counts as a rack of its own",
 		Remedy:  "restart them with --rack",
 	}}
+}
+
+// adviseOnSmallZones names the zones of a single host. A mistyped zone counts as a zone of its own.
+func adviseOnSmallZones(members []ring.Labels) []statusapi.Advice {
+	hostsByZone, largestCount := map[string]map[string]string{}, 0
+	for _, labels := range members {
+		if zone := ring.FoldLabel(labels.Zone); zone != "" {
+			if hostsByZone[zone] == nil {
+				hostsByZone[zone] = map[string]string{}
+			}
+			hostsByZone[zone][ring.FoldLabel(labels.Host)] = fmt.Sprintf("%q (%s)", labels.Zone, labels.Host)
+			largestCount = max(largestCount, len(hostsByZone[zone]))
+		}
+	}
+	var names []string
+	for _, hosts := range hostsByZone {
+		if len(hosts) == 1 && largestCount >= minUsualHostCount {
+			names = slices.AppendSeq(names, maps.Values(hosts))
+		}
+	}
+	if slices.Sort(names); len(names) == 0 {
+		return nil
+	}
+	return []statusapi.Advice{{
+		Problem: formatNames(names) + ": this zone has a single host, so its name may be mistyped",
+		Remedy:  "restart the host's data nodes with the right --zone, or add hosts to the zone",
+	}}
+}
+
+func listLabels(nodes []statusapi.DataNodeStatus) (all []ring.Labels) {
+	for _, node := range nodes {
+		all = append(all, getNodeLabels(node))
+	}
+	return all
 }
 
 func getNodeLabels(node statusapi.DataNodeStatus) ring.Labels {

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"photostore/internal/cluster/model"
@@ -66,6 +67,10 @@ func keepsLogQuorum(placementMap *ring.Map, set recoverylog.NodeSet, fleet fleet
 func addProcessLosses(status *statusapi.Status) {
 	voters := listVoters(status)
 	liveVoters := slices.DeleteFunc(slices.Clone(voters), isFaultyMember)
+	labels := listLabels(listMembers(status))
+	for _, voter := range voters {
+		labels = append(labels, voter.Labels)
+	}
 	for level := range ring.LevelNode {
 		index := slices.IndexFunc(status.DomainLosses,
 			func(loss statusapi.DomainLoss) bool { return loss.Domain == level.String() && loss.IsTolerated })
@@ -76,8 +81,10 @@ func addProcessLosses(status *statusapi.Status) {
 		names := findLargestGroup(liveVoters, level)
 		if len(names) > countSpareVoters(len(liveVoters), len(voters)) {
 			loss.Reason = fmt.Sprintf("without %s the metadata nodes have no majority", formatNames(names))
-		} else if level == ring.LevelZone && areGatewaysInOneZone(status.Gateways) {
-			loss.Reason = "all gateways that are up are in one zone"
+		} else if hosts := listSplitHosts(labels, level); len(hosts) > 0 {
+			loss.Reason = fmt.Sprintf("the nodes on %s state different %ss", formatNames(hosts), level)
+		} else if level == ring.LevelZone && countGatewayZones(status.Gateways) < 2 {
+			loss.Reason = "no two gateways that are up state different zones"
 		}
 		loss.IsTolerated = loss.Reason == ""
 	}
@@ -123,13 +130,34 @@ func findLargestGroup(members []statusapi.MetaNodeStatus, level ring.Level) (lar
 	return largest
 }
 
-// areGatewaysInOneZone is false if a gateway has no zone: gateways keep no state, and may run anywhere.
-func areGatewaysInOneZone(gateways []statusapi.GatewayStatus) bool {
+// listSplitHosts returns the hosts whose labels put one machine into several domains of the level. One of the labels
+// is wrong, so the domains' real contents are unknown. A cluster on a single host may use racks and zones as it likes.
+func listSplitHosts(all []ring.Labels, level ring.Level) []string {
+	labelsByHost, splitHosts := map[string][]ring.Labels{}, map[string]string{}
+	for _, labels := range all {
+		host := ring.FoldLabel(labels.Host)
+		if host == "" || slices.Contains(labelsByHost[host], labels) {
+			continue
+		}
+		if slices.ContainsFunc(labelsByHost[host],
+			func(other ring.Labels) bool { return !labels.MayShareDomain(other, level) }) {
+			splitHosts[host] = labels.Host
+		}
+		labelsByHost[host] = append(labelsByHost[host], labels)
+	}
+	if len(labelsByHost) == 1 {
+		return nil
+	}
+	return slices.Sorted(maps.Values(splitHosts))
+}
+
+// countGatewayZones leaves out a gateway without a zone, which may be in any.
+func countGatewayZones(gateways []statusapi.GatewayStatus) int {
 	zones := map[string]bool{}
 	for _, gateway := range gateways {
-		if gateway.IsUp {
+		if gateway.IsUp && gateway.Zone != "" {
 			zones[ring.FoldLabel(gateway.Zone)] = true
 		}
 	}
-	return len(zones) == 1 && !zones[""]
+	return len(zones)
 }

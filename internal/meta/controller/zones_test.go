@@ -136,7 +136,7 @@ func TestSpellingsOfOneRackHoldOneCopy(t *testing.T) {
 func TestStatusSaysWhichLossesAreTolerated(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, partitionCount, newZonedRegistrations(12))
-	// A member is "zone/rack/host", and has the prefix "-" if it is down.
+	// A member is "zone/rack/host", and has the prefix "-" if it is down. A gateway in "-" has no zone.
 	for _, test := range []struct{ members, gatewayZones, expected, advice string }{
 		{"a/1/m1 b/1/m2 c/1/m3", "a b", "zone rack host", ""},
 		{"a/1/m1 a/2/m2 b/1/m3 b/2/m4 c/1/m5", "a b", "zone rack host", ""},
@@ -146,7 +146,12 @@ func TestStatusSaysWhichLossesAreTolerated(t *testing.T) {
 		{"a/1/m1 A/2/m2 b/1/m3", "a b", "rack host", "meta-1, meta-2: these metadata nodes share a zone"},
 		{"a//m1 a//m2 b//m3", "a b", "host", "share a zone"},
 		{"a/1/m1 b/1/m2 //m3", "a b", "host", "meta-3: metadata node without a zone"},
-		{"a/1/m1 b/1/m1 c/1/m3", "a b", "zone rack", ""},
+		{"a/1/m1 b/1/m1 c/1/m3", "a b", "", ""},
+		{"b/1/data-1 a/1/m2 c/1/m3", "a b", "host", ""},
+		{"a/2/data-1 b/1/m2 c/1/m3", "a b", "zone host", ""},
+		{"a/1/m1 b/1/m2 c/1/m3", "a -", "rack host", ""},
+		{"a/1/m1 b/1/m2 c/1/m3", "-", "rack host", ""},
+		{"a/1/m1 b/1/m2 c/1/m3", "a b -", "zone rack host", ""},
 	} {
 		status := f.controller.BuildStatus(f.now, f.view)
 		for index, member := range strings.Fields(test.members) {
@@ -158,6 +163,7 @@ func TestStatusSaysWhichLossesAreTolerated(t *testing.T) {
 			})
 		}
 		for zone := range strings.FieldsSeq(test.gatewayZones) {
+			zone = strings.Trim(zone, "-")
 			status.Gateways = append(status.Gateways, statusapi.GatewayStatus{Zone: zone, IsUp: true})
 		}
 		controller.Summarize(status)
@@ -165,6 +171,15 @@ func TestStatusSaysWhichLossesAreTolerated(t *testing.T) {
 		require.Contains(t, fmt.Sprint(status.Advice), test.advice)
 		require.Equal(t, test.advice != "", strings.Contains(fmt.Sprint(status.Advice), "a zone"), test)
 	}
+}
+
+func TestStatusNamesAMistypedZone(t *testing.T) {
+	t.Parallel()
+	registrations := newZonedRegistrations(9)
+	require.NotContains(t, fmt.Sprint(newFleet(t, partitionCount, registrations).getStatus().Advice), "single host")
+	registrations[0].Zone = "aa"
+	require.Contains(t, fmt.Sprint(newFleet(t, partitionCount, registrations).getStatus().Advice),
+		`"aa" (data-1): this zone has a single host`)
 }
 
 func formatToleratedLosses(status *statusapi.Status) string {
