@@ -1,0 +1,69 @@
+# Storage code compared with Linux, Pebble and etcd raft
+
+## Problem
+
+The tests of the storage code run on a file system in memory, or on a Pebble that is idle. They repeat their author's beliefs about the layer below.
+So each belief was compared with that layer: Pebble v2.1.7, etcd raft v3.7.0 and the `fsync` of ext4 and XFS by their source, and hard disks by published descriptions.
+The rows marked * rest on documented behaviour that was not read again or tried. No real power loss or bad sector was injected.
+
+Three beliefs were wrong, and each now has a test that failed first.
+
+## The tail file
+
+| The code assumes | Result |
+|---|---|
+| A torn sector reads back with wrong bytes | **Wrong.** A sector whose write was cut off fails its own ECC, and reads fail with `EIO` until it is written again |
+| `fdatasync` of an overwrite flushes the disk's cache, also with no journal commit and no dirty page | Holds on ext4: `ext4_fsync_journal` requests the flush unless a commit will send one. `xfs_file_fsync` flushes unless its log force has |
+| A write to an unwritten extent needs a journal commit | Holds*. The file is filled with zeros, and nothing calls `fallocate` or punches a hole in it |
+| `fdatasync` covers a new size | Holds*. Pebble's `SyncData` is the plain system call |
+| After a failed `fsync`, the cache keeps clean pages that the disk lacks | Holds*. No write follows a failure, and a start reads with `O_DIRECT` |
+| A direct read sees what a killed process left in the cache | Holds*, since it writes those pages back first. The start flushes before it answers |
+| A rename is durable after a sync of its directory | Holds*. Creation and `Move` sync the file, rename it and sync the directory before they use it or remove the source. `vfs.Copy` syncs |
+| A write touches only its own 4 KiB | Holds for pages and sectors of up to 4 KiB*. With larger ones, a torn write can damage the preceding record, which is then ordinary damage |
+
+The scan read through a window of 1 MiB, and one unreadable sector failed every page of that window, each with a new attempt. The window also holds the
+records before the torn one. If the marker had not been written back either, which is usual after a power loss, the previous window could end in a complete
+older state. The node would then answer under its old ID without frames that it had acknowledged. Otherwise it took a new ID. The file in memory has no
+descriptor, so no test had used the window. A window that fails is now tried once, and its reads then go to the disk one by one
+(`TestUnreadableSectorFailsOnlyTheReadsThatCoverIt`).
+
+## Erasure of Pebble's files
+
+| The code assumes | Result |
+|---|---|
+| Pebble drops a table of one tombstone by itself | **Wrong as a bound.** That compaction has the lowest priority, and the pass did not wait for it. 20 of 20 passes left the key with automatic compactions off, and 0 of 20 on an idle database |
+| A check for snapshots at the start of a step suffices | **Wrong.** A probe repeats the table's first key, which may be a deleted one. A snapshot that opens during the step keeps the probe: 20 of 20 passes left the name |
+| `Compact` takes a range to the last level | Holds if that level overlaps the range, or is the base level. A chunk ends at a key of that level. It can fail only for a last chunk whose first key has since been deleted, with no table after it; not fixed |
+| `NumDeletions` counts range deletions, and `SnapshotPinnedKeys` the other dead rows | Holds. 20 random histories with both kinds of deletion left nothing |
+| No table is virtual | Holds. My first guess was that a range deletion cuts a table and leaves its file, but that needs `EnableDeleteOnlyCompactionExcises`, which is off |
+| No value is in a blob file | Holds. Value separation is off |
+
+A table without room for a probe now gets one on each side, and a step is repeated while a table with dead rows still holds a probe. Waiting for Pebble
+instead would never end for a table whose one key has an overwritten value.
+
+## Reads from table files
+
+| The code assumes | Result |
+|---|---|
+| Only an older entry of a key has its value in a value block | Holds: `evaluatePoint` requires a preceding `SET` with the same prefix, and the default comparer's prefix is the key |
+| `SSTables` lists level 0 from old to new, and filters by a half-open range | Holds |
+| A separator is before the next block's first key, unless a key spans both | Holds for the default comparer |
+| No range deletion covers `TableCurrent` | Holds for the seven callers of today |
+
+## Checkpoints and the restore
+
+| The code assumes | Result |
+|---|---|
+| A checkpoint is consistent while writes continue | Holds. Pebble links the tables of one version and copies the logs afterwards, so it may be newer than the call. The position is read from the copy |
+| Its files do not change during the export | Holds. The logs and the manifest are copies |
+| A stream that ends early is noticed | Holds, but not through `tar`, which accepts an end between two files. The blobs are counted and sealed, and the import is verified and opened |
+| The imported files are durable before they are installed | Holds. Each is synced and renamed, and both directories are synced |
+
+## A group that starts at the end of the log
+
+| The code assumes | Result |
+|---|---|
+| Raft can start from an empty log whose base is the restored entry, with `Applied` and `Commit` there | Holds. `newLogWithSize` starts at that base, and `loadState` and `appliedTo` accept it |
+| The first term exceeds that of the restored entry | Holds. The start takes the term of the last entry, and the sole voter campaigns |
+| Terms and indexes may repeat those of the lost group | Holds, because a witness counts only in its own group, and every member has a new ID |
+| A crash between the installation and the new record is harmless | Holds by reading, and was not tried: the member's new ID is not in the old list, so it cannot vote |
