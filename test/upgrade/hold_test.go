@@ -78,7 +78,9 @@ func TestStatusNamesEachProcessThatBlocksTheUpgrade(t *testing.T) {
 		statusapi.UpgradeBlocker{Cause: statusapi.BlockerOutdated, Role: "data", Name: "data-4"},
 		statusapi.UpgradeBlocker{Cause: statusapi.BlockerOutdated, Role: "gateway", Name: "gateway-2"})
 	require.Contains(t, cluster.Run("status"), "run release 0.4.0: data-4, gateway-2")
-	require.Regexp(t, `data-3 +data +`+model.Release+`\s+data-4 +data +0\.4\.0`, cluster.Run("upgrade"))
+	releases := cluster.Run("upgrade") // The data nodes are in the order in which they joined.
+	require.Regexp(t, `data-3 +data +`+model.Release, releases)
+	require.Regexp(t, `data-4 +data +0\.4\.0`, releases)
 	require.EqualValues(t, 2, cluster.ReadMetric(status.Leader, "photostore_cluster_upgrade_blockers", "outdated"))
 	require.EqualValues(t, 1, cluster.ReadMetric("data-1", "photostore_build_info", model.Release))
 	require.Contains(t, cluster.TryRun("upgrade", "finalize").Stderr, "outdated or down")
