@@ -156,4 +156,9 @@ func TestMigrationFromMinIONeedsItsUnlistedKeys(t *testing.T) {
 	report, err = migration.Check(t.Context(), options)
 	require.NoError(t, err)
 	require.Equal(t, migration.Report{EqualCount: 1, DifferentCount: 1}, report)
+
+	// A database's export can indent its lines. Such a line matches nothing, and must not hide the missing key.
+	options.UnlistedKeys = map[string]bool{" photo/thumbnail": true}
+	_, err = migration.Check(t.Context(), options)
+	require.ErrorContains(t, err, `the unlisted key " photo/thumbnail"`)
 }
