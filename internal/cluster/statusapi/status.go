@@ -274,6 +274,9 @@ type DataNodeStatus struct {
 	IsErasing bool `json:"erasing"`
 	// NeedsSalvage means that the node deletes nothing, because no salvage has searched it since a restore.
 	NeedsSalvage bool `json:"needs_salvage"`
+	// VerificationAgeSeconds bounds the time since each of the node's copies was written or verified. It is zero
+	// until the node has completed a scrub.
+	VerificationAgeSeconds int64 `json:"verification_age_seconds,omitempty"`
 	// MaintenanceSeconds is the rest of the node's maintenance.
 	MaintenanceSeconds int64 `json:"maintenance_seconds,omitempty"`
 	// RepairInSeconds is the rest of the repair delay of a node that is down.

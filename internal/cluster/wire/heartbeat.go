@@ -76,6 +76,8 @@ type NodeReport struct {
 	BlockedCount int `cbor:"20,keyasint,omitempty"`
 	// NeedsSalvage means that the node deletes nothing until MethodReportSalvage is called.
 	NeedsSalvage bool `cbor:"55,keyasint,omitempty"`
+	// VerifiedSince is blobstore.Store.GetVerifiedSince.
+	VerifiedSince int64 `cbor:"700,keyasint,omitempty"`
 	// NeedsErasure means that the node has yet to erase the blobs and data keys that a retired node may erase.
 	NeedsErasure bool `cbor:"65,keyasint,omitempty"`
 }

@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"slices"
+	"time"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/model"
@@ -19,11 +20,28 @@ const (
 type scrubCursor struct {
 	Segment segment.Number `cbor:"3,keyasint"`
 	Offset  uint32         `cbor:"4,keyasint"`
+	// StartedAt dates this pass, and VerifiedSince is the StartedAt of the last complete one. Both are in seconds
+	// since the Unix epoch, or zero if unknown.
+	StartedAt     int64 `cbor:"700,keyasint,omitempty"`
+	VerifiedSince int64 `cbor:"701,keyasint,omitempty"`
 
 	// remaining holds the live records of Segment from Offset on, or none before the segment's first step.
 	remaining    []segment.Entry
 	unsavedBytes int64
 }
+
+// DateScrubPass records now as the start of the pass, if the next ScrubStep begins one.
+func (s *Store) DateScrubPass(now time.Time) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if s.scrubCursor.Segment == 0 {
+		s.scrubCursor.StartedAt = now.Unix()
+	}
+}
+
+// GetVerifiedSince returns a time since which every stored blob has been written or verified, in seconds since the
+// Unix epoch. It is zero until a dated pass is complete.
+func (s *Store) GetVerifiedSince() int64 { return s.verifiedSince.Load() }
 
 // ScrubStep verifies the next run of records in the order of the disk, and flags the corrupt ones. Done
 // ends a pass over all blobs, and the next call begins another. A restart resumes near the last position.
@@ -69,6 +87,10 @@ func (s *Store) ScrubStep() (Progress, error) {
 		cursor.remaining, cursor.Offset = nil, 0
 		cursor.Segment, progress.Done = s.findNextSegment(cursor.Segment)
 	}
+	if progress.Done {
+		cursor.VerifiedSince = cursor.StartedAt
+		s.verifiedSince.Store(cursor.VerifiedSince)
+	}
 	if cursor.unsavedBytes >= min(scrubSaveIntervalBytes, s.GetUsage().FileBytes/minStepCount) {
 		s.saveScrubCursor()
 	}
@@ -110,4 +132,5 @@ func (s *Store) loadScrubCursor() {
 	if err != nil || codec.Unmarshal(content, &s.scrubCursor) != nil {
 		s.scrubCursor = scrubCursor{}
 	}
+	s.verifiedSince.Store(s.scrubCursor.VerifiedSince)
 }

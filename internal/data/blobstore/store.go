@@ -26,6 +26,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -108,6 +109,8 @@ type Store struct {
 	maintenanceMutex sync.Mutex
 	compaction       *compaction
 	scrubCursor      scrubCursor
+	// verifiedSince repeats scrubCursor.VerifiedSince for heartbeats, which must not wait for a step.
+	verifiedSince    atomic.Int64
 	reserveFileBytes int64
 
 	// mutex guards the fields below.

@@ -179,6 +179,7 @@ func (m *Maintainer) runCompactionStep(now time.Time) (int64, error) {
 }
 
 func (m *Maintainer) runScrubStep() (int64, error) {
+	m.Store.DateScrubPass(m.Clock())
 	progress, err := m.Store.ScrubStep()
 	m.scrubCredit -= float64(progress.Bytes)
 	m.scrubbedBytes.Add(float64(progress.Bytes))

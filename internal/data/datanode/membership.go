@@ -77,8 +77,9 @@ func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 		CapacityBytes: usage.CapacityBytes, FreeBytes: usage.AvailableBytes,
 		CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount, Blockers: progress.Blockers,
 		BlockedCount: progress.BlockedCount, IsFull: usage.Full, Release: model.Release,
-		NeedsSalvage: m.config.Reconciler.WillNeedSalvage(state.Lineage),
-		NeedsErasure: !progress.IsErasureSettled && usage.Failure == nil,
+		NeedsSalvage:  m.config.Reconciler.WillNeedSalvage(state.Lineage),
+		VerifiedSince: m.config.Store.GetVerifiedSince(),
+		NeedsErasure:  !progress.IsErasureSettled && usage.Failure == nil,
 	}
 	if progress.Epoch != m.assignmentEpoch {
 		// The reconciler has not looked at the newest assignment yet.

@@ -53,6 +53,9 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 			remaining := time.UnixMilli(node.Health.DownSince).Add(settings.RepairDelay).Sub(now)
 			described.RepairInSeconds = max(int64(math.Ceil(remaining.Seconds())), described.MaintenanceSeconds)
 		}
+		if since := fleet.observations[node.ID].report.VerifiedSince; since != 0 {
+			described.VerificationAgeSeconds = max(now.Unix()-since, 1)
+		}
 		status.DataNodes = append(status.DataNodes, described)
 	}
 	status.RefusedNodes, status.DomainLosses = c.detector.listRefusedNodes(), s.assessDataLosses(view.Log, fleet)
