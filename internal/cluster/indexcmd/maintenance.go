@@ -30,8 +30,8 @@ type Maintenance struct {
 	TrimChanges      *TrimChanges      `cbor:"580,keyasint,omitempty"`
 	// HasSingleClock accompanies AdvanceClock in a group of one voter, and needs model.Format4.
 	HasSingleClock bool `cbor:"150,keyasint,omitempty"`
-	// MayHaveForked may accompany AdvanceClock, and needs model.Format4. It is true if the term began after a restart
-	// of the group and a data node has not reported its witness since, and false if all have.
+	// MayHaveForked accompanies AdvanceClock only in logs of release 0.4.0. It is true if the term began after
+	// a restart of the group and a data node has not reported its witness since, and false if all have.
 	MayHaveForked *bool `cbor:"151,keyasint,omitempty"`
 }
 

@@ -59,7 +59,7 @@ func (t *Transaction) trimRecentChanges() {
 	if t.Format < model.Format2 || t.Generation%model.GenerationsPerGrace != 0 {
 		return
 	}
-	// Salvage asks for the last changes of a restored backup.
+	// Releases 0.3.0 and 0.4.0 read these rows to finish a restore, and a replay of their logs must keep them too.
 	if !t.IsRestoreUnfinished() {
 		end := rows.TableRecentChange.EncodeNumber(t.getChangePeriod() - 1)
 		t.deleteRange(rows.TableRecentChange.EncodePrefix(), end)

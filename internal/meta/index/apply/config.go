@@ -77,7 +77,7 @@ func (t *Transaction) createBucket(bucket model.Bucket) error {
 }
 
 // exceedsBucketLimit reports whether created must be refused. From model.Format4 on, the limit refuses no bucket that
-// a restore needs, and does not count those of salvage, which has at most three for each other bucket.
+// a restore needs, and does not count those of salvage, which has a fixed number for each other bucket.
 func (t *Transaction) exceedsBucketLimit(created *model.Bucket) bool {
 	bucketCount := len(t.BucketsByName)
 	if bucketCount < maxBucketCount || t.Format < model.Format4 {

@@ -14,7 +14,7 @@ const (
 	// idsPerMillisecond exceeds the rate at which a cluster assigns IDs. A lineage is a time, so its
 	// IDs start above those of every earlier lineage, even one that the backup does not know.
 	idsPerMillisecond = 1 << 12
-	// maxRestorePointCount bounds the header. Without an old point, salvage only copies more.
+	// maxRestorePointCount bounds the header.
 	maxRestorePointCount = 8
 )
 
