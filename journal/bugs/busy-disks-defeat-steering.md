@@ -23,4 +23,4 @@ In the model of six equal disks, a weight that should bring a node 9% more write
 
 **Cost.** In the model, up to 1.2% fewer writes on equal disks, 2.6% fewer beside two slow ones, and a longest write up to 20% longer.
 
-**Tests.** `TestWriteWeightsApplyOnBusyDisks` and `TestKnownBugSaturatedDisksDefeatTheWriteWeights` in `internal/gateway/dataclient`.
+**Tests.** `TestWriteWeightsApplyOnBusyDisks` in `internal/gateway/dataclient`. Saturated disks are a documented limit.

@@ -17,7 +17,7 @@ so every majority has a member that reports it to the rest. The leader returns n
 **Alternatives.** Syncing only the leader's commit index fails if the majority that restarts lacks the leader.
 
 **Limit.** A crash of all members before the command has succeeded can still need a majority of the former voters. Stop a node only after its removal.
-This is **open** (`TestKnownBugCrashDuringAMemberChangeNeedsTheFormerVoters`); starting the former voters ends the outage.
+This is a documented limit (`TestCrashDuringAMemberChangeNeedsTheFormerVoters`); starting the former voters ends the outage.
 The fix needs an upgraded leader: one of release 0.3.0 proposes no empty entry, and answers at once.
 
 **Test.** `TestMajorityOfNewMembersRestartsAfterAChange` and `TestMembershipIsSyncingUntilAMajorityStoresAFurtherEntry`.

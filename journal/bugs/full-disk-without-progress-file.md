@@ -13,4 +13,4 @@ The only allocated space on such a disk holds its identity or its blobs, where a
 
 **Cost.** The disk has less space for its next compaction.
 
-**Test.** `TestFirstProgressOnAFullDiskUsesTheReserve`, `TestFirstProgressOfASmallStoreOnAFullDiskUsesTheReserve` and `TestKnownBugFullDiskWithoutAReserveStoresNoWitness` in `internal/data/blobstore`.
+**Test.** `TestFirstProgressOnAFullDiskUsesTheReserve`, `TestFirstProgressOfASmallStoreOnAFullDiskUsesTheReserve` and `TestFirstProgressOnAFullDiskWithoutAReserveReportsDiskFull` in `internal/data/blobstore`.

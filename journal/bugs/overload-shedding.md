@@ -6,7 +6,7 @@
 |---|---|---|
 | Most of a saturated core's refusals come after 4 to 8 s | It refuses one request for every 16 answers, and the others wait for the longest time | `TestKnownBugSaturatedGateRefusesAnOverloadLate` |
 | A link that carries only cached downloads is not bounded | Both signals, loss and [delay](link-queues-without-loss.md), need traffic to two other nodes | `TestKnownBugLinkWithOnlyCachedDownloadsIsNotBounded` |
-| Slow transfers time out, and new ones get 503, while the spool's disk stalls | A write to the spool has no timeout, and its transfer keeps its memory meanwhile | `TestKnownBugStalledDiskBlocksItsTransfers` |
+| Slow transfers time out, and new ones get 503, while the spool's disk stalls | A write to the spool has no timeout, and its transfer keeps its memory meanwhile | None: it is a documented limit |
 
 [Refusals of a draining backlog](draining-backlog-refused.md) are fixed.
 

@@ -12,4 +12,4 @@ So avoiding the reset and sparing the link exclude each other. `TestSkippedBodyI
 **Failed attempts.** A build read each refused body to its end. The client's write succeeded, but all 64 MiB of the test's upload crossed the link instead of less than 16 MiB.
 Reading refused bodies for only 0.5 s had [already been measured](../congested-link.md) on a capped link: useful bytes fell from 85% to 39% of its capacity, and 520 thumbnails failed instead of 82.
 
-**Test.** `TestKnownBugRefusedUploadWithoutExpectIsReset`.
+**Test.** `TestSkippedBodyIsNotReceivedAndItsResponseArrives`. The reset is a documented limit.

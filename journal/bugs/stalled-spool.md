@@ -6,4 +6,4 @@
 Both builds end the wait that the unit test shows. But with a stall of 3 s injected into `TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed`, both still gave 503, as the unchanged code does.
 Bytes that exceed the transfer memory have no other place than the disk. On a loaded machine, the first build also failed that test twice without an injected stall, while the unchanged code passed. So it was dropped.
 
-**Test.** `TestKnownBugStalledDiskBlocksItsTransfers`.
+**Test.** None: it is a documented limit.

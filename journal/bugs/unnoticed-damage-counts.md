@@ -14,4 +14,4 @@ A copy was damaged between the two commands. The status was `SAFE` in 10 of 10 r
 
 **What bounds it.** `--scrub-interval` bounds the age of each verification. Damage that changes a file's identity or size is found without a read.
 
-**Test.** `TestKnownBugUnreadDamageCountsAsACopy` in `internal/data/reconcile`.
+**Test.** `TestDamagedCopyCountsOnlyUntilItIsRead` in `internal/data/reconcile`. This is a documented limit, and the status bounds the age of the oldest verification.
