@@ -67,6 +67,9 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	writeClientService(table, status.Clients)
 	fmt.Fprintf(table, "Safety\t%s\n", formatSafety(status))
+	if scrub := formatScrub(status.DataNodes); scrub != "" {
+		fmt.Fprintf(table, "Scrub\t%s\n", scrub)
+	}
 	fmt.Fprintf(table, "Tolerates\t%s, %s\n",
 		english.Plural(status.FailuresTolerated.DataNodes, "more data node failure", ""),
 		english.Plural(status.FailuresTolerated.MetaNodes, "more metadata node failure", ""))
