@@ -8,6 +8,10 @@ import (
 	"photostore/internal/cluster/model"
 )
 
+// configVersionQuery names no bucket, and so reads no row. It is not the zero query, which asks only for routing
+// hints, and which a group answers even before it has ruled out a rollback.
+var configVersionQuery = indexquery.ResolveQuery{Key: "/"}
+
 // maxUnconfirmedAge bounds how long a revoked access key can store orphans through a gateway that
 // is cut off from the metadata group.
 const maxUnconfirmedAge = time.Second
@@ -33,7 +37,7 @@ func (c *Core) ResolveFromCache(accessKeyID, bucket string) *CachedResolution {
 	if cachedKey == nil || cachedBucket == nil {
 		return nil
 	}
-	waiter := c.quorumReader.startLookup(indexquery.ResolveQuery{})
+	waiter := c.quorumReader.startLookup(configVersionQuery)
 	if waiter == nil {
 		return nil
 	}
@@ -43,6 +47,6 @@ func (c *Core) ResolveFromCache(accessKeyID, bucket string) *CachedResolution {
 // Confirm reports whether the records and the sealing key were current at some time since
 // ResolveFromCache began.
 func (r *CachedResolution) Confirm(ctx context.Context) (isCurrent bool, err error) {
-	_, state, err := r.core.awaitLookup(ctx, indexquery.ResolveQuery{}, r.waiter)
+	_, state, err := r.core.awaitLookup(ctx, configVersionQuery, r.waiter)
 	return err == nil && r.cache.isCurrent(state) && state.SealingKey == r.State.SealingKey, err
 }
