@@ -380,6 +380,9 @@ func (c *Core) CompleteAppend(tasks []AppendTask) {
 			c.appends.previousSlowTicks = slowTicks
 			c.proposals.writeCount--
 		}
+		if task.isDiscard {
+			c.recovery.isLogDiscardPending = false
+		}
 		if task.Install != nil {
 			c.completeInstall(*task.Install)
 		}

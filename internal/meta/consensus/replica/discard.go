@@ -29,6 +29,7 @@ func (c *Core) discardState() {
 // issueDiscard runs when no task is pending.
 func (c *Core) issueDiscard() {
 	c.resetState()
+	c.recovery.isLogDiscardPending = true
 	c.issueTask(AppendTask{isDiscard: true})
 }
 

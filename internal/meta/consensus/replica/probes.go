@@ -88,7 +88,7 @@ func (c *Core) GetReport() wire.MemberReport {
 	report := wire.MemberReport{
 		Group:               c.record.Group,
 		ID:                  c.state.ID,
-		IsNewID:             c.recovery.isNewID && !c.recovery.isBootstrapping,
+		IsNewID:             c.recovery.isNewID && !c.recovery.isBootstrapping && !c.recovery.isLogDiscardPending,
 		Name:                c.config.Name,
 		Address:             c.config.Address,
 		Format:              model.NewestFormat,

@@ -52,6 +52,8 @@ type recoveryState struct {
 	isNewID bool
 	// isBootstrapping is set between BeginBootstrap and CompleteBootstrap.
 	isBootstrapping bool
+	// isLogDiscardPending is set until the former log is deleted. That would also delete the log of a new group.
+	isLogDiscardPending bool
 	// knownCommittedEntry is the newest entry that this member, a peer or a witness knows to be committed.
 	knownCommittedEntry model.EntryID
 	// acknowledged is the newest acknowledgement of this ID that a peer remembers.

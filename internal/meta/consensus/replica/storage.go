@@ -355,6 +355,7 @@ func (s *Storage) storeFirstState(record Record, writeState func(model.AppliedPo
 	if err := s.machine.Sync(); err != nil {
 		return err
 	}
+	s.changes.Load().RecordGlobalChange(record.Applied.Index)
 	return s.log.Reset(model.NewHistory(record.Applied))
 }
 
