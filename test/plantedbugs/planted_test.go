@@ -1,4 +1,4 @@
-// Package plantedbugs shows that the checks of the read protocol, of commits and of blob writes can fail.
+// Package plantedbugs shows that the checks of reads, commits, blob writes and the recovery log can fail.
 // It compiles each bug into a test through a build overlay, and so never changes the source tree.
 //
 //	go test ./test/plantedbugs -timeout 0 -v -plant
@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,7 +41,7 @@ func applyBug(t *testing.T, planted bug) (path, source string) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, 1, strings.Count(string(content), planted.original),
-		"%s has changed, so bugs_test.go needs another way to plant %q", planted.path, planted.name)
+		"%s has changed, so this package needs another way to plant %q", planted.path, planted.name)
 	return path, strings.Replace(string(content), planted.original, planted.replacement, 1)
 }
 
@@ -55,7 +56,7 @@ func writeOverlay(t *testing.T, path, source string) (overlayPath string) {
 }
 
 func TestEachBugMatchesTheSource(t *testing.T) {
-	for _, planted := range bugs {
+	for _, planted := range slices.Concat(bugs, recoveryLogBugs) {
 		t.Run(planted.name, func(t *testing.T) { applyBug(t, planted) })
 	}
 }
@@ -64,7 +65,7 @@ func TestEachBugFailsItsCheck(t *testing.T) {
 	if !*isPlanting {
 		t.Skip("needs the flag -plant")
 	}
-	for _, planted := range bugs {
+	for _, planted := range slices.Concat(bugs, recoveryLogBugs) {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
 			path, source := applyBug(t, planted)

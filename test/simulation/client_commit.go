@@ -48,8 +48,8 @@ func (c *metaClient) commitCommands(commands []indexcmd.Command, request *mutati
 	deadline := c.now + requestTimeout
 	disconnectedAt, timing := deadline, metaclient.RequestTiming{}
 	if request != nil {
-		arrivedAt := c.readMonotonicClock().Add(request.invokedAt - c.now)
-		timing = metaclient.RequestTiming{ArrivedAt: arrivedAt, DelayStart: arrivedAt}
+		arrivedAt := c.readMonotonicClock().Add(request.arrivedAt - c.now)
+		timing = metaclient.RequestTiming{ArrivedAt: arrivedAt, DelayStart: arrivedAt, Signing: request.signing}
 		if !request.isBehindProxy {
 			disconnectedAt = min(deadline, request.abandonedAt)
 		}
@@ -98,12 +98,13 @@ func (c *metaClient) sendBatch(batch *metaclient.CommitBatch) {
 	}
 	requests := make([]*mutation, len(built.Commands))
 	for position, command := range built.Commands {
-		command.IsBackdated = false // The core has set it.
+		command.IsBackdated, command.Attempt = false, nil // The core has set them.
 		requests[position] = c.requests[command]
 	}
 	c.oracle.mutations[batchID{built.Session, built.Sequence}] = requests
-	encoded := wire.CommitRequest{Witness: c.GetState().Witness, Batch: codec.Marshal(built)}
-	if slices.ContainsFunc(requests, func(request *mutation) bool { return request != nil }) {
+	encoded := wire.CommitRequest{Witness: c.GetState().Witness, Batch: codec.Marshal(built), IsInternal: c.isInternal}
+	hasRequest := slices.ContainsFunc(requests, func(request *mutation) bool { return request != nil })
+	if hasRequest {
 		if len(requests) > 1 {
 			c.countPath(pathBatchShared)
 		}
@@ -113,7 +114,9 @@ func (c *metaClient) sendBatch(batch *metaclient.CommitBatch) {
 	}
 	var attempts metaclient.LeaderAttempts
 	for deadline := c.now + requestTimeout; ; c.sleep(retryDelay) {
-		encoded.Timing = c.DescribeTiming(batch)
+		if encoded.Timing = c.DescribeTiming(batch); hasRequest {
+			encoded.ClientTime = c.readWallClock().UnixMilli()
+		}
 		response, err := c.attemptCommit(new(encoded))
 		if attempts.RecordAttempt(err) {
 			c.FinishBatch(batch, attempts, response, err)
@@ -126,17 +129,12 @@ func (c *metaClient) sendBatch(batch *metaclient.CommitBatch) {
 	}
 }
 
-// attemptCommit never duplicates the request, as TCP would not: a refusal must mean that the attempt
-// had no effect. An attempt that has timed out can still arrive after the next one.
+// attemptCommit never duplicates the request, because a refusal must mean that the attempt had no effect.
+// An attempt that has timed out can still arrive after the next one.
 func (c *metaClient) attemptCommit(request *wire.CommitRequest) (*wire.CommitResponse, error) {
 	target := c.leader
-	received := await(c.process, func(complete func(reply[*wire.CommitResponse])) {
-		duplicationRate := c.duplicationRate
-		c.duplicationRate = 0
-		startCall(c.process, target.host, attemptTimeout,
-			func(respond func(*wire.CommitResponse, error)) { target.running.handleCommit(request, respond) }, complete)
-		c.duplicationRate = duplicationRate
-	})
-	c.recordLeaderAttempt(received.err)
-	return received.response, received.err
+	response, err := callHostOnce(c.process, target.host, attemptTimeout,
+		func(respond func(*wire.CommitResponse, error)) { target.running.handleCommit(request, respond) })
+	c.recordLeaderAttempt(err)
+	return response, err
 }

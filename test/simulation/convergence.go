@@ -17,7 +17,12 @@ var errNoLeader = errors.New("the metadata group has no leader")
 func (s *simulation) requireConvergence() {
 	s.waitUntil(func() error {
 		s.addMissingMembers()
-		for _, check := range []func() error{s.checkMembers, s.checkIndexCollected, s.checkSettled, s.checkDisks} {
+		s.emptyFormerMembers()
+		s.confirmLostLogNodes()
+		s.resumeCollection()
+		for _, check := range []func() error{
+			s.checkMembers, s.checkLogNodes, s.checkIndexCollected, s.checkSettled, s.checkDisks,
+		} {
 			if err := check(); err != nil {
 				return err
 			}
@@ -26,13 +31,17 @@ func (s *simulation) requireConvergence() {
 	})
 	s.runOperatorTask(s.readAllObjects)
 
-	var checksumIndex model.LogIndex
+	var checksumEntry model.EntryID
 	s.waitUntil(func() error {
-		if len(s.oracle.checksums[uint64(checksumIndex)]) == len(s.metaNodes) {
+		if len(s.oracle.checksums[checksumEntry]) == len(s.metaNodes) {
 			return nil
 		}
 		if leader := s.findLeader(); leader != nil {
-			leader.core.RequestChecksum(func(_ []byte, logIndex model.LogIndex, _ error) { checksumIndex = logIndex })
+			leader.core.RequestChecksum(func(_ []byte, logIndex model.LogIndex, err error) {
+				if err == nil {
+					checksumEntry = leader.findEntry(logIndex)
+				}
+			})
 		}
 		return errors.New("not every member has computed a state checksum")
 	})
@@ -64,6 +73,18 @@ func (s *simulation) checkMembers() error {
 		}
 	}
 	return nil
+}
+
+// checkLogNodes returns nil if the leader takes commits, and stores them in the recovery log.
+func (s *simulation) checkLogNodes() error {
+	leader := s.findLeader()
+	if leader == nil {
+		return errNoLeader
+	}
+	if logNodes, _ := leader.index.GetLogNodes(); logNodes.ChangedAt == 0 {
+		return errors.New("the index names no log nodes")
+	}
+	return leader.commits.CheckWriteQuorum()
 }
 
 func (s *simulation) checkIndexCollected() error {

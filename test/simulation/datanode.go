@@ -11,11 +11,13 @@ import (
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
 	"photostore/internal/data/datanode"
 	"photostore/internal/data/diskqueue"
+	"photostore/internal/data/logtail"
 	"photostore/internal/data/reconcile"
 )
 
@@ -58,6 +60,9 @@ type dataProcess struct {
 	device           *device
 	diskStalledUntil time.Duration
 	injector         faultInjector
+	tail             *logtail.Tail
+	// tailRelease is that of the last heartbeat reply.
+	tailRelease *recoverylog.Position
 }
 
 func (s *simulation) findDataNode(name string) *dataNode {
@@ -71,8 +76,9 @@ func (s *simulation) startDataNode(node *dataNode) {
 	diskID := make([]byte, 8)
 	s.drawBytes(diskID)
 	var err error
+	files := errorfs.Wrap(node.disk.files, &d.injector)
 	d.store, err = blobstore.Open(blobstore.Options{
-		FS: errorfs.Wrap(node.disk.files, &d.injector), Directory: dataDirectory, Logger: logger,
+		FS: files, Directory: dataDirectory, Logger: logger,
 		ManualCommit: true, Random: bytes.NewReader(diskID), OnCorrupt: d.handleCorruption,
 	})
 	requireSuccess(err, "open the store of "+node.name)
@@ -94,6 +100,7 @@ func (s *simulation) startDataNode(node *dataNode) {
 		ScrubInterval: scrubInterval, Clock: d.readMonotonicClock, Logger: logger,
 	})
 	node.running, d.afterStep = d, d.finishStep
+	d.openTail(files)
 	s.oracle.observeStart(d)
 	d.startTask(d.sendHeartbeats)
 	d.startTask(func() {
@@ -122,7 +129,7 @@ func (s *simulation) stopDataNode(node *dataNode) {
 	if d := node.running; d != nil {
 		d.stopProcess()
 		node.running, d.injector.isDetached = nil, true
-		_ = d.store.Close() // It only releases the lock.
+		_, _ = d.store.Close(), d.tail.Close() // They only release the lock and the files.
 	}
 }
 
@@ -158,13 +165,17 @@ func (d *dataProcess) sendHeartbeats() {
 	for {
 		request := d.membership.BuildRequest()
 		request.Report.BlobBytes *= d.byteScale
+		request.Report.RecoveryBytes *= d.byteScale
+		request.Report.Tail = d.describeTail()
 		request.Report.CapacityBytes, request.Report.FreeBytes, request.Report.IsFull = 0, 0, d.isFull()
 		received, err := callLeader(d.metaClient, func(leader *metaProcess, respond func(*wire.HeartbeatReply, error)) {
 			leader.handleHeartbeat(request, respond)
 		})
 		if err == nil {
 			reply := *received // A duplicated packet shares the original.
-			err = d.membership.ApplyReply(&reply)
+			if err = d.membership.ApplyReply(&reply); err == nil {
+				d.tailRelease = reply.TailRelease
+			}
 		}
 		if err == nil && d.membership.HasAssignment() {
 			d.signalReconciler()

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -22,11 +23,11 @@ type Scenario struct {
 	scenario func(*simulation)
 }
 
-// ListDisasters returns the scenarios that exceed the bounds of P1, or in which a fault never ends. The
-// status must stay true, no acknowledged blob may be deleted, and what can be repaired must be.
+// ListDisasters returns the scenarios that destroy many disks, or in which a fault never ends. The status must stay
+// true, and what can be repaired must be. Only the restore that accepts a loss may change the history.
 func ListDisasters() []Scenario {
 	return []Scenario{
-		{"restore", (*simulation).runRestore},
+		{"restore-with-loss", (*simulation).runRestore},
 		{"loss-of-all-replicas", (*simulation).runLossOfAllReplicas},
 		{"full-racks", (*simulation).runFullRacks},
 		{"crash-loop", (*simulation).runCrashLoop},
@@ -96,12 +97,12 @@ func (s *simulation) waitForLeader() *metaProcess {
 	return s.findLeader()
 }
 
-// exceedBounds switches the oracle to the checks of a disaster, which protect the blobs that are live now.
-func (s *simulation) exceedBounds() {
+// protectLiveBlobs selects the blobs that must regain N copies.
+func (s *simulation) protectLiveBlobs() {
 	s.writeTrace("DISASTER")
-	s.oracle.isBeyondBounds, s.oracle.protectedBlobs = true, blobSet{}
+	s.oracle.protectedBlobs = blobSet{}
 	for _, record := range s.oracle.indexed {
-		if record.state == blobLive {
+		if record.state == blobLive && record.owner == nil {
 			s.oracle.protectedBlobs[record.id] = true
 		}
 	}
@@ -144,13 +145,17 @@ func (s *simulation) runLossOfAllReplicas() {
 	s.formCluster()
 	s.waitUntil(s.checkSettled)
 	s.putObjects(0, 150)
-	s.exceedBounds()
+	s.protectLiveBlobs()
+	s.oracle.hasLostReplicas = true
 	for _, index := range s.random.Perm(s.dataNodeCount)[:s.replicaCount] {
 		s.removeForGood(s.dataNodes[index])
 		s.addDataNode()
 	}
 	s.runTransientFaults(func() {})
-	s.waitAtMost(repairTimeout, s.checkRepair)
+	s.waitAtMost(repairTimeout, func() error {
+		s.confirmLostLogNodes()
+		return errors.Join(s.checkLogNodes(), s.checkRepair())
+	})
 	s.putObjects(151, 160)
 }
 
@@ -174,7 +179,7 @@ func (s *simulation) runFullRacks() {
 	}
 	s.runLoad(2 * time.Second)
 	s.putObjects(21, 40)
-	s.exceedBounds()
+	s.protectLiveBlobs()
 	s.removeForGood(drawElement(&s.scheduler, nodesWithRoom...))
 	s.runTransientFaults(func() {})
 	s.waitAtMost(repairTimeout, s.checkRepair)
@@ -188,7 +193,7 @@ func (s *simulation) runCrashLoop() {
 	s.formCluster()
 	s.waitUntil(s.checkSettled)
 	s.putObjects(0, 20)
-	s.exceedBounds()
+	s.protectLiveBlobs()
 	node := s.drawDataNode()
 	s.removeForGood(node)
 	uptime, downtime := s.drawDuration(50*time.Millisecond, 500*time.Millisecond), s.drawDuration(time.Second,

@@ -15,8 +15,8 @@ import (
 	"photostore/internal/cluster/wire"
 )
 
-// runRestore restores a backup that predates joins and retirements, and in some seeds also writes and
-// deletes. The operator turns collection on as early as it can.
+// runRestore runs 'restore --accept-loss' with a backup that predates joins and retirements, and in some seeds
+// also writes and deletes. The operator turns collection on as early as it can.
 func (s *simulation) runRestore() {
 	s.partitionCount, s.dataNodeCount = 8, s.replicaCount+s.random.IntN(2)
 	s.formCluster()
@@ -47,7 +47,8 @@ func (s *simulation) runRestore() {
 	s.waitUntil(s.checkSettled)
 	s.runUntil(s.now + s.drawDuration(0, 3*s.settings.GCGrace))
 
-	s.exceedBounds()
+	s.protectLiveBlobs()
+	s.oracle.isHistoryAbandoned = true
 	maps.DeleteFunc(s.oracle.protectedBlobs, func(id model.BlobID, _ bool) bool {
 		return !slices.Contains(backedUpBlobs, id)
 	})
@@ -109,14 +110,11 @@ func (s *simulation) restoreBackup(backup snapshot) {
 		reports = append(reports, node.running.core.GetReport())
 	}
 	first := s.metaNodes[0].running
-	_, err := vfs.Clone(backup.files, first.node.disk, checkpointDirectory,
-		first.storage.GetStagedDirectory(), vfs.CloneSync)
-	requireSuccess(err, "stage the backup")
+	first.stageFiles(backup.files)
 	record, err := first.core.BeginBootstrap(reports[1:], backup.record.Applied)
 	requireSuccess(err, "begin the restore")
 	requireSuccess(first.storage.RestoreGroup(record, model.RestoreBackup), "restore the group")
-	first.logGrewAt = first.readMonotonicClock()
-	first.core.CompleteBootstrap(record)
+	first.completeBootstrap(record)
 	s.waitUntil(s.checkMembers)
 	s.openCluster()
 }

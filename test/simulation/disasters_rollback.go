@@ -5,10 +5,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"photostore/internal/cluster/indexquery"
-	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/wire"
 )
 
 // observationTime lets a rolled-back log grow past its old end, and the newer blobs fall below its floor.
@@ -39,19 +35,25 @@ func (s *simulation) cutOffClients(duration time.Duration) {
 	}
 }
 
-// runForgottenTerm rolls one disk back behind a term that only it and one other member know. The store
-// cannot detect that at first. What it acknowledges next must survive the return of the other member.
-func (s *simulation) runForgottenTerm() {
-	s.memberCount = 3
+// formRecoverableCluster returns a cluster with the keys 0 to 3, whose metadata disks may all be lost.
+func (s *simulation) formRecoverableCluster() {
+	s.losesGroup = true
 	s.formCluster()
 	s.waitUntil(s.checkSettled)
 	s.putObjects(0, 3)
+	s.allowGroupLoss()
+}
+
+// runForgottenTerm rolls one disk back behind a term that only it and one other member know. What the
+// group acknowledges next must survive the return of the other member.
+func (s *simulation) runForgottenTerm() {
+	s.memberCount = 3
+	s.formRecoverableCluster()
 	first := s.findLeader().node
 	followers := slices.DeleteFunc(slices.Clone(s.metaNodes), func(node *metaNode) bool { return node == first })
 	damaged, intact := followers[0], followers[1]
 	oldDisk := copyMetaDisk(damaged)
 
-	s.exceedBounds()
 	duration := s.drawDuration(2*time.Second, observationTime)
 	s.cutOffClients(duration)
 	s.stopMetaNode(first, false)
@@ -65,22 +67,17 @@ func (s *simulation) runForgottenTerm() {
 	if s.findLeader() == nil {
 		s.startMetaNode(intact)
 	}
-	lastKey := 4 + s.random.IntN(30)
-	s.putObjects(4, lastKey)
-	for _, id := range s.waitForLeader().listLiveBlobs() {
-		s.oracle.protectedBlobs[id] = true
-	}
+	s.putObjects(4, 4+s.random.IntN(30))
 	if intact.running == nil {
 		s.startMetaNode(intact)
 	}
-	s.observeGroup(lastKey)
+	s.observeGroup()
 }
 
 // runSoleVoterRollback gives a member of three the disk from when it was the only voter.
 func (s *simulation) runSoleVoterRollback() {
 	s.memberCount = 1
-	s.formCluster()
-	s.waitUntil(s.checkSettled)
+	s.formRecoverableCluster()
 	first := s.metaNodes[0]
 	oldDisk := copyMetaDisk(first)
 	s.addMetaNode()
@@ -89,22 +86,18 @@ func (s *simulation) runSoleVoterRollback() {
 		s.addMissingMembers()
 		return s.checkMembers()
 	})
-	const lastKey = 10
-	s.putObjects(0, lastKey)
+	s.putObjects(4, 10)
 	s.runUntil(s.now + s.drawDuration(0, 2*time.Second))
-	s.exceedBounds()
 	s.replaceMetaDisk(first, oldDisk)
 	s.runUntil(s.now + s.drawDuration(0, 2*time.Second))
 	s.startMetaNode(first)
-	s.observeGroup(lastKey)
+	s.observeGroup()
 }
 
-// runMajorityRollback rolls back a majority or all of the disks while no witness is in reach. The group
-// may then be wrong, but the data nodes have seen the newer log and must delete nothing (I10).
+// runMajorityRollback rolls back a majority or all of the disks while no data node or witness is in reach, for so
+// long that the wrong log can grow past the end of the stored one.
 func (s *simulation) runMajorityRollback() {
-	s.formCluster()
-	s.waitUntil(s.checkSettled)
-	s.putObjects(0, 3)
+	s.formRecoverableCluster()
 	damaged := s.metaNodes[s.random.IntN(s.memberCount/2+1):]
 	var oldDisks []*vfs.MemFS
 	for _, node := range damaged {
@@ -114,7 +107,6 @@ func (s *simulation) runMajorityRollback() {
 	s.putObjects(4, lastKey)
 	s.runUntil(s.now + s.drawDuration(time.Second, 3*s.settings.GCGrace))
 
-	s.exceedBounds()
 	isolation := s.drawDuration(0, observationTime)
 	s.cutOffClients(isolation)
 	for _, node := range s.metaNodes {
@@ -137,9 +129,7 @@ func (s *simulation) runMajorityRollback() {
 			s.startMetaNode(node)
 		}
 	}
-	for end := s.now + observationTime; s.now < end; s.runUntil(s.now + time.Second) {
-		s.checkAcknowledgedKey(formatKey(lastKey))
-	}
+	s.observeGroup()
 }
 
 // checkAcknowledgedKey audits key, which the operator has written, and starts a lookup of it that may fail.
@@ -152,26 +142,17 @@ func (s *simulation) checkAcknowledgedKey(key string) {
 	})
 }
 
-// observeGroup moves the leadership around, and requires that no member denies one of the keys up to
-// lastKey. A member may refuse to answer.
-func (s *simulation) observeGroup(lastKey int) {
-	for end := s.now + observationTime; s.now < end; s.runUntil(s.now + pollInterval) {
+// observeGroup moves the leadership around under load and audits. The operator then restores the index if that is
+// necessary, and the cluster must converge.
+func (s *simulation) observeGroup() {
+	s.startAudits()
+	s.startLoad()
+	for end := s.now + faultPeriod; s.now < end; s.runUntil(s.now + pollInterval) {
 		if s.drawChance(0.05) {
 			s.transferLeadership()
 		}
-		node, key := drawElement(&s.scheduler, s.metaNodes...), formatKey(s.random.IntN(lastKey+1))
-		s.checkAcknowledgedKey(key)
-		request := &wire.ReadRequest{Witness: s.operator.GetState().Witness, Queries: []indexquery.Query{
-			{Resolve: &indexquery.ResolveQuery{Bucket: bucketName, Key: key, Version: model.LatestVersion}},
-		}}
-		startCall(s.operator.process, node.host, attemptTimeout,
-			func(respond func(*wire.ReadResponse, error)) { node.running.handleRead(request, respond) },
-			func(received reply[*wire.ReadResponse]) {
-				// A gateway discards an answer from a log index below one that it has seen.
-				if received.err == nil && received.response.Results[0].Object == nil &&
-					received.response.State.Index >= s.operator.GetState().Index {
-					reportViolation("P2: %s answered that the acknowledged key %s does not exist", node.name, key)
-				}
-			})
 	}
+	s.isLoadRunning = false
+	s.startRestoreOperator()
+	s.requireConvergence()
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/data/blobstore"
 )
 
@@ -29,6 +30,10 @@ type dataDisk struct {
 	flipped, lost blobSet
 	// isRolledBack is set between a rollback and the next start.
 	isRolledBack bool
+	// wasRolledBack stays set, because the tail file has forgotten frames under its ID.
+	wasRolledBack bool
+	// tail identifies the tail file, once a process has opened it.
+	tail recoverylog.TailID
 }
 
 func newDataDisk() *dataDisk {

@@ -29,23 +29,30 @@ func (s *simulation) listTransientFaults() []func() {
 	}
 }
 
-// listFaults returns all kinds of faults within the bounds of P1: data is destroyed only on one
-// metadata node and on N-1 data hosts.
+// listFaults returns the kinds of faults that destroy data only on one metadata node and on N-1 data hosts. A run that
+// also loses the whole group rolls back no data disk: nothing can show a rollback of all disks that knew an entry.
 func (s *simulation) listFaults() []func() {
-	return append(s.listTransientFaults(),
-		s.jumpClock, s.wipeMetaDisk, s.rollBackMetaDisk, s.changeMembers,
-		s.failNextSync, s.wipeDataDisk, s.rollBackDataDisk, s.flipBits, s.fillDataDisks,
+	kinds := append(s.listTransientFaults(),
+		s.jumpClock, s.changeMembers, s.failNextSync, s.wipeDataDisk, s.flipBits, s.fillDataDisks,
 		s.joinDataNode, s.retireDataNode, s.removeDataNode,
 	)
+	if s.losesGroup {
+		return kinds
+	}
+	return append(kinds, s.wipeMetaDisk, s.rollBackMetaDisk, s.rollBackDataDisk)
 }
 
 // startFaults draws a subset of the kinds for this seed, so that some runs repeat a few kinds often.
 func (s *simulation) startFaults(kinds []func()) {
-	s.faultsEndAt = s.now + faultPeriod
+	period := faultPeriod
+	if s.losesGroup {
+		period += faultPeriod / 2 // The load must outlast a restore.
+	}
+	s.faultsEndAt = s.now + period
 	s.random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 	kinds = kinds[:2+s.random.IntN(len(kinds)-1)]
 	maxGap := drawElement(&s.scheduler, 500*time.Millisecond, time.Second, 2*time.Second)
-	for delay := s.drawDuration(0, maxGap); delay < faultPeriod; delay += s.drawDuration(0, maxGap) {
+	for delay := s.drawDuration(0, maxGap); delay < period; delay += s.drawDuration(0, maxGap) {
 		s.scheduleEvent(delay, nil, drawElement(&s.scheduler, kinds...))
 	}
 	s.lossRate, s.duplicationRate, s.lateRate = s.drawRate(0.08), s.drawRate(0.05), s.drawRate(0.03)
@@ -62,8 +69,11 @@ func (s *simulation) drawRate(limit float64) float64 { return max(0, limit*(2*s.
 
 func (s *simulation) stopFaults() {
 	s.lossRate, s.duplicationRate, s.lateRate, s.faultRates = 0, 0, 0, faultRates{}
+	for _, each := range s.hosts {
+		each.clockOffset = 0 // The leader refuses a client whose clock is far ahead.
+	}
 	for _, node := range s.dataNodes {
-		if d := node.running; d != nil && d.store.GetUsage().Failure != nil {
+		if d := node.running; d != nil && (d.store.GetUsage().Failure != nil || d.tail.GetStatus().Failure != nil) {
 			s.crashDataNode(node, true)
 		} else if d != nil {
 			d.injector = faultInjector{}
@@ -100,7 +110,7 @@ func (s *simulation) crashMetaNode(node *metaNode, isPowerLoss bool) {
 	s.recordFault("crash %s, power loss %t", node.name, isPowerLoss)
 	s.stopMetaNode(node, isPowerLoss)
 	s.scheduleEvent(s.drawFaultDuration(), nil, func() {
-		if node.running == nil {
+		if node.running == nil && !node.isKeptStopped {
 			s.startMetaNode(node)
 		}
 	})
@@ -187,6 +197,9 @@ func (s *simulation) jumpClock() {
 	const maxOffset = 30 * 24 * time.Hour
 	affected := drawElement(&s.scheduler, s.drawMetaNode().host, s.gateways[0])
 	affected.clockOffset = s.drawDuration(-maxOffset, maxOffset)
+	if affected != s.gateways[0] && affected.clockOffset > 0 {
+		s.oracle.wasMemberClockAhead = true
+	}
 	s.recordFault("set the clock of %s off by %v", affected.name, affected.clockOffset)
 }
 
@@ -263,6 +276,9 @@ func (s *simulation) armCrashInsideWrite() {
 
 func (s *simulation) wipeDataDisk() {
 	node := s.drawUnreliableDataNode()
+	if !s.reserveTailLoss(node) {
+		return
+	}
 	s.writeTrace("wipe %s", node.name)
 	s.crashDataNode(node, false)
 	node.disk = newDataDisk()
@@ -277,7 +293,7 @@ func (s *simulation) rollBackDataDisk() {
 	s.scheduleEvent(s.drawFaultDuration(), nil, func() {
 		s.writeTrace("roll back %s", node.name)
 		s.crashDataNode(node, false)
-		disk.files, disk.isRolledBack = cloneSyncedData(disk.oldFiles), true
+		disk.files, disk.isRolledBack, disk.wasRolledBack = cloneSyncedData(disk.oldFiles), true, true
 	})
 }
 
@@ -353,7 +369,7 @@ func (s *simulation) retireDataNode() {
 }
 
 func (s *simulation) removeDataNode() {
-	if node := s.drawUnreliableDataNode(); !node.isRemoved && s.reserveSpareNode() {
+	if node := s.drawUnreliableDataNode(); !node.isRemoved && s.reserveTailLoss(node) && s.reserveSpareNode() {
 		s.recordFault("remove %s permanently", node.name)
 		node.isRemoved = true
 		s.stopDataNode(node)

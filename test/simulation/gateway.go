@@ -19,6 +19,8 @@ const (
 	workersPerGateway = 2
 	// A worker sends burstSize further requests at once with probability burstRate, so that they share batches.
 	burstRate, burstSize = 0.1, 2
+	// overtakeRate delays a PUT of several blobs until a later PUT of its key has ended.
+	overtakeRate = 0.15
 )
 
 // gateway issues random requests with the protocol of package objects. Its lookups, blob writes and
@@ -29,7 +31,9 @@ type gateway struct {
 	selector         *dataclient.NodeSelector
 	placementMap     *ring.Map
 	placementLineage model.Lineage
-	bucket           model.BucketID
+	// isMapUnstored is wire.ReadResponse.IsUnstored of placementMap.
+	isMapUnstored bool
+	bucket        model.BucketID
 }
 
 func newGateway(owner *process) *gateway {
@@ -78,6 +82,8 @@ func (g *gateway) runRequest() {
 		_ = g.putObject(key, 2+g.random.IntN(2))
 	case draw < 57:
 		_ = g.uploadParts(key)
+	case draw < 61:
+		g.startTask(func() { g.deleteBehindProxy(key) })
 	case draw < 70:
 		g.deleteObject(key, model.LatestVersion)
 	case draw < 82:
@@ -99,11 +105,12 @@ func (g *gateway) listObjects(hasAllVersions bool) []indexquery.ListedObject {
 	query := &indexquery.ListObjectsQuery{
 		Range: indexquery.ListRange{Bucket: g.bucket, Limit: model.MaxListCount}, AllVersions: hasAllVersions,
 	}
+	startIndex := g.oracle.lastIndex
 	results, state, err := g.QueryAll(context.Background(), []indexquery.Query{{ListObjects: query}})
 	if err != nil || results[0].Error != nil {
 		return nil
 	}
-	g.oracle.checkListing(state.Index, hasAllVersions, results[0].Objects.Objects)
+	g.oracle.checkListing(startIndex, state.Index, hasAllVersions, results[0].Objects.Objects)
 	for _, upload := range results[0].Objects.OvertakenUploads {
 		if _, err := g.commitCommand(indexcmd.Command{ForbidBackdating: &upload}, nil); err != nil {
 			return nil
@@ -116,17 +123,21 @@ func (g *gateway) listObjects(hasAllVersions bool) []indexquery.ListedObject {
 }
 
 func (g *gateway) deleteObject(key string, version model.VersionID) {
-	request := g.beginMutation(key)
-	command := &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: g.bucket, Key: key}, Version: version}
+	_ = g.commitDeletion(g.beginMutation(key), version) // The oracle records the outcome.
+}
+
+func (g *gateway) commitDeletion(request *mutation, version model.VersionID) error {
+	command := &indexcmd.DeleteObject{Target: indexcmd.ObjectKey{Bucket: g.bucket, Key: request.key}, Version: version}
 	_, err := g.commitCommand(indexcmd.Command{DeleteObject: command}, request)
 	g.oracle.observeOutcome(request, err)
+	return err
 }
 
 func (g *gateway) beginMutation(key string) *mutation {
 	g.oracle.mutationCount++
 	timeout := drawElement(&g.scheduler, 100*time.Millisecond,
 		300*time.Millisecond, time.Second, time.Minute, time.Minute)
-	request := &mutation{key: key, invokedAt: g.now, abandonedAt: g.now + timeout}
+	request := &mutation{key: key, invokedAt: g.now, arrivedAt: g.now, abandonedAt: g.now + timeout}
 	request.isBehindProxy = timeout > metaclient.MaxUndetectedDelay && g.drawChance(0.5)
 	binary.BigEndian.PutUint64(request.tag[:], g.oracle.mutationCount)
 	return request
@@ -163,6 +174,10 @@ func (g *gateway) putObject(key string, blobCount int) error {
 			}
 		}
 		if len(command.Object.Blobs) == blobCount {
+			if blobCount > 1 && g.drawChance(overtakeRate) {
+				g.sleep(2 * metaclient.MaxUndetectedDelay)
+				_ = g.putObject(key, 1) // The oracle records the outcome.
+			}
 			command.Placement = placement
 			_, err = g.commitCommand(indexcmd.Command{PutObject: command}, request)
 			g.oracle.observeOutcome(request, err)

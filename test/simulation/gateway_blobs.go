@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"context"
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
@@ -19,18 +18,23 @@ const minBlobBytes, maxBlobBytes = 16, 200
 // refreshMap replaces the gateway's map by a current one.
 func (g *gateway) refreshMap() error {
 	base, baseLineage, epoch := g.placementMap, g.placementLineage, model.Epoch(0)
-	if base != nil && baseLineage == g.GetState().Lineage {
+	if base != nil && baseLineage == g.GetState().Lineage && !g.isMapUnstored {
 		epoch = base.GetEpoch()
 	}
-	results, state, err := g.QueryAll(context.Background(), []indexquery.Query{{MapSince: &epoch}})
-	switch {
-	case err != nil:
+	response, err := g.readIndex([]indexquery.Query{{MapSince: &epoch}})
+	if err != nil {
 		return err
+	}
+	if response.IsUnstored {
+		g.countPath(pathUnstoredMap)
+	}
+	switch delta, state := response.Results[0].Map, response.State; {
 	case epoch == 0:
-		g.placementMap, err = ring.LoadMap(results[0].Map)
-		g.placementLineage = state.Lineage
+		g.placementMap, err = ring.LoadMap(delta)
+		g.placementLineage, g.isMapUnstored = state.Lineage, response.IsUnstored
 	case state.Lineage == baseLineage && state.Epoch > epoch:
-		g.placementMap, err = base.ApplyDelta(results[0].Map)
+		g.placementMap, err = base.ApplyDelta(delta)
+		g.isMapUnstored = response.IsUnstored
 	}
 	requireSuccess(err, "update the map")
 	return nil
@@ -39,22 +43,30 @@ func (g *gateway) refreshMap() error {
 // blobWrite runs the production write plan, as dataclient.Client.WriteBlob does.
 type blobWrite struct {
 	*gateway
-	plan dataclient.WritePlan
-	key  string
-	data []byte
+	plan            dataclient.WritePlan
+	bucketName, key string
+	data            []byte
 	// first is the first attempt, with the acknowledgements that it has so far.
 	first dataclient.StoredBlob
 	// wake ends the task's wait.
 	wake func(struct{})
 }
 
-// writeBlob stores random bytes. With probability partialWriteRate it returns an attempt that the plan
-// has given up or hedged, which the index must refuse.
+// writeBlob stores random bytes.
 func (g *gateway) writeBlob(key string) (model.BlobRef, *indexcmd.PlacementProof, error) {
 	data := make([]byte, minBlobBytes+g.random.IntN(maxBlobBytes-minBlobBytes))
 	g.drawBytes(data)
+	return g.storeBytes(bucketName, key, data)
+}
+
+// storeBytes returns, with probability partialWriteRate, an attempt that the plan has given up or hedged, which the
+// index must refuse.
+func (g *gateway) storeBytes(bucketName, key string, data []byte) (model.BlobRef, *indexcmd.PlacementProof, error) {
 	blob := model.BlobRef{Size: uint32(len(data)), CRC: model.ComputeCRC(data)}
-	w := &blobWrite{gateway: g, key: key, data: data, plan: g.selector.PlanWrite(g.now, blob), wake: func(struct{}) {}}
+	w := &blobWrite{
+		gateway: g, bucketName: bucketName, key: key, data: data,
+		plan: g.selector.PlanWrite(g.now, blob), wake: func(struct{}) {},
+	}
 	for {
 		step := w.plan.Advance(g.now, g.placementMap, g.GetState().Generation)
 		isRepeated := len(step.Calls) > 0 && w.first.Ref.Size != 0
@@ -90,7 +102,7 @@ func (w *blobWrite) awaitOutcome(timeout time.Duration) {
 }
 
 func (w *blobWrite) sendCall(call dataclient.WriteCall) {
-	blob := blobstore.Blob{Ref: call.GetBlob(), Bucket: bucketName, Key: w.key, Data: w.data}
+	blob := blobstore.Blob{Ref: call.GetBlob(), Bucket: w.bucketName, Key: w.key, Data: w.data}
 	if w.first.Ref.Size == 0 {
 		w.first = dataclient.StoredBlob{
 			Ref: blob.Ref, Placement: indexcmd.PlacementProof{Epoch: w.placementMap.GetEpoch()},

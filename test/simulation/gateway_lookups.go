@@ -24,7 +24,7 @@ func (g *gateway) resolveKey(key string) (*model.Object, error) {
 	}
 	state := g.GetState()
 	isUnusable := g.placementMap == nil || g.placementLineage != state.Lineage
-	if isUnusable || (state.Epoch > g.placementMap.GetEpoch() && !g.drawChance(g.oldMapRate)) {
+	if isUnusable || ((state.Epoch > g.placementMap.GetEpoch() || g.isMapUnstored) && !g.drawChance(g.oldMapRate)) {
 		err = g.refreshMap()
 	}
 	return object, err
@@ -50,7 +50,9 @@ func (g *gateway) lookUpObject(accessKeyID, key string) (*model.Object, error) {
 		object = nil
 	}
 	// A view may be older than the lookup, but only if the key has not changed since.
+	g.oracle.checkLookup(key, resolution.State.Index, object)
 	g.oracle.checkLookup(key, max(startIndex, resolution.State.Index), object)
+	g.result.ReadCount++
 	return object, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/controller"
 	"photostore/internal/meta/index"
+	"photostore/internal/meta/metanode"
 )
 
 const maintenanceInterval = 100 * time.Millisecond
@@ -35,28 +36,33 @@ func (m *metaProcess) followLeadership(isLeader bool, term uint64) {
 		return
 	}
 	current := &leadership{term: term, client: newMetaClient(m.process), clockOffset: m.host.clockOffset}
-	m.leadership = current
+	m.leadership, current.client.isInternal, current.client.leader = current, true, m.node
 	m.startTask(func() {
-		for await(m.process, m.core.Read) != nil && m.leadership == current {
+		m.commits.Tick()
+		for m.leadership == current && (await(m.process, m.core.Read) != nil || m.waitUntilStored(0) != nil) {
 			m.sleep(maintenanceInterval)
 		}
-		current.client.ObserveState(m.addGroupStatus(m.index.GetState()))
+		if m.leadership != current {
+			return
+		}
+		current.client.ObserveState(m.commits.DescribeState(m.index.GetState()))
 		current.controller = controller.New()
 		m.startTask(func() { m.runMaintenance(current) })
+		m.startTask(func() { m.runLogKeeper(current) })
 		m.runController(current)
 	})
 }
 
 func (m *metaProcess) getView() controller.View {
 	return controller.View{
-		State: m.addGroupStatus(m.index.GetState()), Map: m.index.GetMap(), Settings: m.index.GetSettings(),
-		ReadUsage: m.readUsage,
+		State: m.commits.DescribeState(m.index.GetState()), Map: m.index.GetMap(), Settings: m.index.GetSettings(),
+		ReadUsage: m.readUsage, Log: metanode.BuildLogView(m.index, m.commits),
 	}
 }
 
 // readUsage scales the counts with the bytes, so that some runs have enough blobs for plans by bytes.
 func (m *metaProcess) readUsage() []model.Digest {
-	digests := m.index.ListDigests()
+	digests := m.index.ListObjectDigests()
 	for partition := range digests {
 		digests[partition].Count *= m.byteScale
 		digests[partition].Bytes *= m.byteScale
@@ -66,6 +72,13 @@ func (m *metaProcess) readUsage() []model.Digest {
 
 func (m *metaProcess) runController(current *leadership) {
 	for m.leadership == current {
+		if command := current.controller.PlanLogNodes(m.getView()); command != nil {
+			// A change that fails is planned again.
+			_, _ = current.client.Commit(context.Background(), indexcmd.Command{SetLogNodes: command})
+			if m.leadership != current {
+				return
+			}
+		}
 		view := m.getView()
 		if change := current.controller.Step(m.readMonotonicClock().Add(current.clockOffset), view); change != nil {
 			_, err := current.client.Commit(context.Background(), indexcmd.Command{MapChange: change})
@@ -80,8 +93,9 @@ func (m *metaProcess) runController(current *leadership) {
 func (m *metaProcess) runMaintenance(current *leadership) {
 	planner, startedAt := index.NewMaintenancePlanner(m.index), m.now
 	for m.leadership == current {
-		if commands := planner.Plan(m.now-startedAt, m.readWallClock()); len(commands) > 0 {
-			if _, err := current.client.commitCommands(commands, nil); err == nil {
+		if commands := planner.Plan(m.now-startedAt, m.readWallClock()); len(commands) > 0 && m.isServing() {
+			_, err := current.client.commitCommands(commands, nil)
+			if err == nil && m.waitUntilStored(m.getStatus().Witness.Index) == nil {
 				continue
 			}
 		}
@@ -99,14 +113,24 @@ func (m *metaProcess) getController() *controller.Controller {
 func (m *metaProcess) handleHeartbeat(request *wire.HeartbeatRequest, respond func(*wire.HeartbeatReply, error)) {
 	// A data node that finds no leader brings its witness to the members with its next read.
 	m.core.ObserveWitness(request.Witness)
-	running := m.getController()
-	if running == nil {
-		respond(nil, model.Errorf(model.CodeNotLeader, "%s is not the leader", m.host.name))
-	} else if err := m.core.CheckWitness(request.Witness); err != nil {
-		respond(nil, err)
-	} else {
-		respond(running.HandleHeartbeat(m.getView(), request))
+	err := m.commits.ObserveHeartbeat(request)
+	if err == nil && m.getController() == nil {
+		err = model.Errorf(model.CodeNotLeader, "%s is not the leader", m.host.name)
 	}
+	var reply *wire.HeartbeatReply
+	if err == nil {
+		reply, err = m.getController().HandleHeartbeat(m.getView(), request)
+	}
+	if err != nil {
+		respond(nil, err)
+		return
+	}
+	m.commits.FinishHeartbeat(request, reply, func(err error) {
+		if err == nil {
+			m.oracle.checkHeartbeatReply(m, reply)
+		}
+		respond(reply, err)
+	})
 }
 
 // findLeader returns the member with a controller and the highest term, or nil.

@@ -10,10 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"photostore/internal/cluster/arrivals"
-	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/clustertime"
+	"photostore/internal/meta/commit"
 	"photostore/internal/meta/consensus/replica"
 	"photostore/internal/meta/index"
 )
@@ -36,17 +36,29 @@ type metaNode struct {
 	// wasRolledBack makes the node receive a witness at every tick. Without a reachable peer or
 	// witness a rollback is undetectable, and so is outside the promise.
 	wasRolledBack bool
+	// isKeptStopped is set for a member of a group that a restore on other hosts replaces.
+	isKeptStopped bool
 }
 
 // metaProcess drives the production Raft core and index, as packages consensus and metanode do.
 type metaProcess struct {
 	*process
-	node       *metaNode
+	node *metaNode
+	// disk differs from node.disk after drawPowerCut.
+	disk       *vfs.MemFS
 	index      *index.Index
 	storage    *replica.Storage
 	core       *replica.Core
 	leadership *leadership
-	arrivals   arrivals.Table
+	commits    *commit.Core
+	stamper    clustertime.Stamper
+	// status is the last result of getStatus.
+	status replica.GroupStatus
+	// proposedIndex receives the log index of the commit that is being proposed.
+	proposedIndex *model.LogIndex
+	createdGroup  uint64
+	// Only one of a restore and a snapshot transfer uses the staged directory.
+	isRestoring, isFetching bool
 	// logGrewAt is that of consensus.Node.
 	logGrewAt time.Time
 
@@ -67,10 +79,10 @@ type observedIndex struct {
 
 // Apply implements replica.StateMachine.
 func (o observedIndex) Apply(proposals []model.Proposal, position model.AppliedPosition) ([][]byte, error) {
-	previous := o.GetPosition().Index
+	previous := o.GetPosition()
 	results, err := o.Index.Apply(proposals, position)
 	if err == nil {
-		o.member.oracle.observeApply(o.member.host.name, previous, position.Index, proposals, results)
+		o.member.oracle.observeApply(o.member, previous, position, proposals, results)
 	}
 	return results, err
 }
@@ -96,11 +108,17 @@ func (m *metaProcess) drawPowerCut(probability float64) {
 }
 
 func (s *simulation) findMetaNode(name string) *metaNode {
-	return s.metaNodes[slices.IndexFunc(s.metaNodes, func(node *metaNode) bool { return node.name == name })]
+	nodes := s.listKnownMetaNodes()
+	return nodes[slices.IndexFunc(nodes, func(node *metaNode) bool { return node.name == name })]
+}
+
+// listKnownMetaNodes returns the nodes whose addresses the clients have.
+func (s *simulation) listKnownMetaNodes() []*metaNode {
+	return append(slices.Clip(s.metaNodes), s.formerMetaNodes...)
 }
 
 func (s *simulation) startMetaNode(node *metaNode) {
-	m := &metaProcess{process: s.startProcess(node.host), node: node}
+	m := &metaProcess{process: s.startProcess(node.host), node: node, disk: node.disk}
 	m.logGrewAt = m.readMonotonicClock()
 	logger := s.newLogger(node.name)
 	var err error
@@ -121,10 +139,32 @@ func (s *simulation) startMetaNode(node *metaNode) {
 		}
 		m.core.Tick()
 	})
-	m.repeatEvery(truncationInterval, func() {
-		requireSuccess(m.storage.TruncateLog(m.core.GetRetainedIndex(), s.retainedLogBytes, 4*s.retainedLogBytes),
-			"truncate the log")
-	})
+	m.repeatEvery(truncationInterval, m.truncateLog)
+	m.startCommitCore()
+}
+
+// truncateLog keeps the entries that no segment has, but like those of a slow member only within a limit. The limit
+// is so low that the recovery log gets gaps, unless the run depends on restores.
+func (m *metaProcess) truncateLog() {
+	retainedIndex, maxBytes := m.core.GetRetainedIndex(), 4*m.retainedLogBytes
+	if m.losesGroup {
+		maxBytes = math.MaxInt32
+	}
+	retainedIndex = min(retainedIndex, m.index.GetRecoveryChain().Newest.Last.Index)
+	requireSuccess(m.storage.TruncateLog(retainedIndex, m.retainedLogBytes, maxBytes), "truncate the log")
+}
+
+func (m *metaProcess) completeBootstrap(record replica.Record) {
+	m.createdGroup, m.logGrewAt = record.Group, m.readMonotonicClock()
+	m.core.CompleteBootstrap(record)
+}
+
+// stageFiles copies the checkpoint in files to the staged directory.
+func (m *metaProcess) stageFiles(files vfs.FS) {
+	staged := m.storage.GetStagedDirectory()
+	requireSuccess(m.disk.RemoveAll(staged), "remove the staged checkpoint")
+	_, err := vfs.Clone(files, m.disk, checkpointDirectory, staged, vfs.CloneSync)
+	requireSuccess(err, "stage a checkpoint")
 }
 
 // stopMetaNode drops the queued tasks and, in a power loss, the writes that were not synced.
@@ -175,7 +215,7 @@ func (m *metaProcess) dispatchOutput() {
 	for _, callback := range output.Callbacks {
 		m.runAfter(0, callback)
 	}
-	status := m.core.GetStatus()
+	status := m.getStatus().Status
 	m.oracle.observeStatus(m.host.name, status, output.Messages)
 	m.followLeadership(status.IsLeader, status.Term)
 }
@@ -215,7 +255,7 @@ func (m *metaProcess) executeApplies() {
 		value, err := task.Compute(context.Background())
 		requireSuccess(err, "compute the state checksum")
 		checksum := wire.StateChecksum{Index: task.Index, Value: value}
-		m.oracle.observeChecksum(m.host.name, checksum)
+		m.oracle.observeChecksum(m, checksum)
 		m.core.CompleteChecksum(checksum)
 	}
 	m.core.CompleteApply(result)
@@ -241,16 +281,18 @@ type snapshot struct {
 }
 
 func (m *metaProcess) fetchSnapshot(source *metaNode) {
+	if m.isRestoring { // The restore holds the staged directory.
+		m.runAfter(retryDelay, func() { m.fetchSnapshot(source) })
+		return
+	}
+	m.isFetching = true
 	startCall(m.process, source.host, requestTimeout,
 		func(respond func(snapshot, error)) { respond(source.running.createSnapshot()) },
 		func(received reply[snapshot]) {
 			if received.err == nil {
-				staged := m.storage.GetStagedDirectory()
-				requireSuccess(m.node.disk.RemoveAll(staged), "remove the staged checkpoint")
-				_, err := vfs.Clone(received.response.files, m.node.disk, checkpointDirectory, staged, vfs.CloneSync)
-				requireSuccess(err, "stage a checkpoint")
+				m.stageFiles(received.response.files)
 			}
-			m.logGrewAt = m.readMonotonicClock()
+			m.logGrewAt, m.isFetching = m.readMonotonicClock(), false
 			m.core.CompleteFetch(received.response.record, received.err)
 		})
 }
@@ -259,51 +301,12 @@ func (m *metaProcess) createSnapshot() (snapshot, error) {
 	if !m.core.GetStatus().IsInitialized {
 		return snapshot{}, model.Errorf(model.CodeUnavailable, "%s has no state", m.host.name)
 	}
-	requireSuccess(m.node.disk.RemoveAll(checkpointDirectory), "remove the previous checkpoint")
+	requireSuccess(m.disk.RemoveAll(checkpointDirectory), "remove the previous checkpoint")
 	position, err := m.storage.Checkpoint(checkpointDirectory)
 	requireSuccess(err, "create a checkpoint")
 	files := vfs.NewMem()
-	_, err = vfs.Clone(m.node.disk, files, checkpointDirectory, checkpointDirectory)
+	_, err = vfs.Clone(m.disk, files, checkpointDirectory, checkpointDirectory)
 	requireSuccess(err, "copy a checkpoint")
 	record, err := replica.DecodeRecord(position)
 	return snapshot{files, record}, err
-}
-
-func (m *metaProcess) addGroupStatus(state indexquery.State) indexquery.State {
-	status := m.core.GetStatus()
-	state.Leader, state.Witness = status.Leader, status.Witness
-	state.Members = m.listMemberAddresses()
-	return state
-}
-
-func (m *metaProcess) handleRead(request *wire.ReadRequest, respond func(*wire.ReadResponse, error)) {
-	m.core.ObserveWitness(request.Witness)
-	m.core.Read(func(err error) {
-		if err == nil {
-			err = m.core.CheckWitness(request.Witness)
-		}
-		if err != nil {
-			respond(nil, err)
-			return
-		}
-		results, state, err := m.index.Read(request.Queries)
-		requireSuccess(err, "read the index of "+m.host.name)
-		respond(&wire.ReadResponse{State: m.addGroupStatus(state), Results: results}, nil)
-	})
-}
-
-func (m *metaProcess) handleCommit(request *wire.CommitRequest, respond func(*wire.CommitResponse, error)) {
-	m.core.ObserveWitness(request.Witness)
-	m.arrivals.BeginTerm(m.core.GetStatus().Term, m.logGrewAt)
-	m.logGrewAt = m.readMonotonicClock()
-	batch, clock := m.arrivals.AdmitBatch(m.core.GetStatus().Term, m.readMonotonicClock(), request.Batch,
-		request.Timing)
-	m.core.Propose(batch, func(result []byte, _ model.LogIndex, err error) {
-		if err == nil {
-			err = m.core.CheckWitness(request.Witness)
-		}
-		respond(&wire.CommitResponse{
-			State: m.addGroupStatus(m.index.GetState()), Result: result, LeaderTime: clock.Read(m.readMonotonicClock()),
-		}, err)
-	})
 }

@@ -109,9 +109,24 @@ func callHost[Response any](
 	return received.response, received.err
 }
 
-func (p *process) readMonotonicClock() time.Time {
-	const startUnixSeconds = 1_800_000_000
-	return time.Unix(startUnixSeconds, 0).Add(p.now)
+// callHostOnce is callHost for a request that must not be duplicated, as it would not be over TCP.
+func callHostOnce[Response any](
+	p *process, receiver *host, timeout time.Duration, handle handler[Response],
+) (Response, error) {
+	received := await(p, func(complete func(reply[Response])) {
+		duplicationRate := p.duplicationRate
+		p.duplicationRate = 0
+		startCall(p, receiver, timeout, handle, complete)
+		p.duplicationRate = duplicationRate
+	})
+	return received.response, received.err
 }
+
+func (s *scheduler) readTrueTime() time.Time {
+	const startUnixSeconds = 1_800_000_000
+	return time.Unix(startUnixSeconds, 0).Add(s.now)
+}
+
+func (p *process) readMonotonicClock() time.Time { return p.readTrueTime() }
 
 func (p *process) readWallClock() time.Time { return p.readMonotonicClock().Add(p.host.clockOffset) }

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"slices"
 	"sort"
 	"time"
 
@@ -25,13 +24,15 @@ type oracle struct {
 	// reference applies each committed proposal alone and never crashes. It supplies the map and
 	// the floor at each log index, and the result that every member must compute.
 	reference *index.Index
-	// log holds the committed proposals, and lastIndex is the highest index that a member applied.
+	logTree
+	// log holds the final proposals, and lastIndex is the index of the last final entry.
 	log       []committedEntry
 	lastIndex model.LogIndex
 	// witness is the newest entry that any member knows to be committed.
-	witness       model.Witness
-	leadersByTerm map[uint64]string
-	checksums     map[uint64][]uint64
+	witness             model.Witness
+	leadersByTerm       map[uint64]string
+	checksums           map[model.EntryID][]uint64
+	wasMemberClockAhead bool
 
 	mutationCount uint64
 	// mutations holds the request for each command of each batch, or nil for an internal command.
@@ -49,21 +50,24 @@ type oracle struct {
 	blobs    map[model.BlobID]*blobRecord
 	// indexed lists the blobs that have entered the index and were not purged, oldest first.
 	indexed []*blobRecord
-	disks   map[model.DiskID]*dataDisk
+	// recoveryBlobs lists every blob that a segment or checkpoint has had.
+	recoveryBlobs []*blobRecord
+	disks         map[model.DiskID]*dataDisk
 	// parts holds the blob of each part of the multipart uploads.
 	parts map[partID]model.BlobRef
 	// uploadIndexes holds the log index that created each upload.
 	uploadIndexes map[model.UploadID]model.LogIndex
 
-	// isBeyondBounds is set by a disaster, after which the log and the model of keys and blobs no longer
-	// apply. The oracle then checks only the status, and that protectedBlobs keep their copies.
-	isBeyondBounds bool
-	protectedBlobs blobSet
+	// isHistoryAbandoned is set by a restore that accepts a loss, after which the log and the model of keys and blobs
+	// no longer apply. The oracle then checks only the status, and that protectedBlobs keep their copies.
+	isHistoryAbandoned bool
+	// hasLostReplicas is set once more than N-1 data disks are lost. Only the counts of copies are exempt then.
+	hasLostReplicas bool
+	protectedBlobs  blobSet
 }
 
 type committedEntry struct {
 	model.Proposal
-	result []byte
 	// placement and floor are those after the entry.
 	placementMap *ring.Map
 	floor        model.Generation
@@ -76,7 +80,8 @@ func newOracle(s *simulation) *oracle {
 	requireSuccess(err, "open the reference index")
 	return &oracle{
 		uploadIndexes: map[model.UploadID]model.LogIndex{},
-		simulation:    s, reference: reference, leadersByTerm: map[uint64]string{}, checksums: map[uint64][]uint64{},
+		simulation:    s, reference: reference, leadersByTerm: map[uint64]string{},
+		checksums: map[model.EntryID][]uint64{}, logTree: newLogTree(),
 		mutations: map[batchID][]*mutation{}, firstResults: map[batchID][]byte{}, keys: map[string]*keyHistory{},
 		contents: map[model.BlobID][]byte{}, blobs: map[model.BlobID]*blobRecord{}, disks: map[model.DiskID]*dataDisk{},
 		parts: map[partID]model.BlobRef{}, configs: []configState{{}},
@@ -91,7 +96,7 @@ func (o *oracle) countEntriesUpTo(logIndex model.LogIndex) int {
 func (o *oracle) observeStatus(member string, status replica.Status, sent []replica.Envelope) {
 	o.witness = o.witness.Merge(status.Witness)
 	o.membershipIndex = max(o.membershipIndex, status.MembershipIndex)
-	if !status.IsLeader || o.isBeyondBounds {
+	if !status.IsLeader || o.isHistoryAbandoned {
 		return
 	}
 	for _, envelope := range sent {
@@ -111,57 +116,32 @@ func (o *oracle) observeStatus(member string, status replica.Status, sent []repl
 	}
 }
 
-func (o *oracle) observeChecksum(member string, checksum wire.StateChecksum) {
-	if o.isBeyondBounds {
+func (o *oracle) observeChecksum(m *metaProcess, checksum wire.StateChecksum) {
+	if o.isHistoryAbandoned {
 		return
 	}
-	values := append(o.checksums[checksum.Index], checksum.Value)
-	o.checksums[checksum.Index] = values
+	id := model.EntryID{Index: checksum.Index}
+	id.Term, _ = m.storage.GetHistory().FindTerm(id.Index)
+	values := append(o.checksums[id], checksum.Value)
+	o.checksums[id] = values
 	if values[0] != checksum.Value {
 		reportViolation("the state of %s at log index %d has checksum %x, and another member's %x",
-			member, checksum.Index, checksum.Value, values[0])
+			m.host.name, checksum.Index, checksum.Value, values[0])
 	}
 }
 
-// observeApply checks that all members apply one log with the same results (I8). The proposals are
-// those after the log index previous and up to last.
-func (o *oracle) observeApply(
-	member string, previous, last model.LogIndex, proposals []model.Proposal, results [][]byte,
-) {
-	if o.isBeyondBounds {
-		return
-	}
-	position := o.countEntriesUpTo(previous)
-	for offset, proposal := range proposals {
-		if proposal.Index > o.lastIndex {
-			o.commitProposal(proposal)
-		}
-		if position == len(o.log) || o.log[position].Index != proposal.Index ||
-			!bytes.Equal(o.log[position].Data, proposal.Data) {
-			reportViolation("I8: %s applied another proposal at log index %d than an earlier member",
-				member, proposal.Index)
-		}
-		if !bytes.Equal(o.log[position].result, results[offset]) {
-			reportViolation("%s computed another result at log index %d than the reference", member, proposal.Index)
-		}
-		position++
-	}
-	if position != o.countEntriesUpTo(last) {
-		reportViolation("I8: %s skipped the committed proposal at log index %d", member, o.log[position].Index)
-	}
-	o.lastIndex = max(o.lastIndex, last)
-}
-
-func (o *oracle) commitProposal(proposal model.Proposal) {
-	proposal.Data = slices.Clone(proposal.Data)
+// commitProposal adds the entry at lastIndex to the model, and returns the result of the reference.
+func (o *oracle) commitProposal(data []byte) []byte {
+	proposal := model.Proposal{Index: o.lastIndex, Data: data}
+	previousTime := o.reference.GetClock().Time
 	previousMap := o.reference.GetMap()
 	results, err := o.reference.Apply([]model.Proposal{proposal}, model.AppliedPosition{Index: proposal.Index})
 	requireSuccess(err, "apply a proposal to the reference")
 	state := o.reference.GetState()
 	o.log = append(o.log, committedEntry{
-		Proposal: proposal, result: results[0], placementMap: o.reference.GetMap(), floor: state.Floor,
+		Proposal: proposal, placementMap: o.reference.GetMap(), floor: state.Floor,
 	})
-	o.lastIndex = proposal.Index
+	o.checkClusterTime(previousTime)
 	_, _ = o.traceHash.Write(proposal.Data)
 
 	var batch indexcmd.Batch
@@ -173,7 +153,7 @@ func (o *oracle) commitProposal(proposal model.Proposal) {
 	switch first, isRetry := o.firstResults[id]; {
 	case result.Error != nil:
 		o.countPath(pathBatchRefused)
-	case isRetry && !bytes.Equal(first, results[0]):
+	case isRetry && batch.Session != 0 && !bytes.Equal(first, results[0]):
 		reportViolation("I2: the retry of batch %x at log index %d did not return the first result", id, proposal.Index)
 	case isRetry:
 		o.countPath(pathRetryDeduplicated)
@@ -189,6 +169,15 @@ func (o *oracle) commitProposal(proposal model.Proposal) {
 	if previousMap != nil && previousMap.GetEpoch() != state.Epoch {
 		o.countMapPaths(previousMap, o.reference.GetMap())
 		o.checkCopies()
+	}
+	return results[0]
+}
+
+// checkClusterTime requires a time that never decreases, and that is ahead only after a member's clock was.
+func (o *oracle) checkClusterTime(previousTime int64) {
+	clusterTime, trueTime := o.reference.GetClock().Time, o.readTrueTime().UnixMilli()
+	if clusterTime < previousTime || (clusterTime > trueTime && !o.wasMemberClockAhead) {
+		reportViolation("the cluster time went from %d to %d at the true time %d", previousTime, clusterTime, trueTime)
 	}
 }
 
@@ -228,6 +217,10 @@ func (o *oracle) observeCommand(command *indexcmd.Command, result indexcmd.Comma
 		o.countPath(pathUploadExpired)
 	case command.Maintenance != nil && command.Maintenance.ExpireVersion != nil:
 		o.observeExpiry(command.Maintenance.ExpireVersion)
+	case command.Maintenance != nil && command.Maintenance.RecoveryLog != nil:
+		o.observeRecoveryStep(command.Maintenance.RecoveryLog)
+	case command.SetLogNodes != nil && command.SetLogNodes.Replaces != 0:
+		o.countPath(pathLogNodesChanged)
 	default:
 		o.observeConfigCommand(command)
 	}

@@ -29,6 +29,8 @@ type blobRecord struct {
 	stagedAt model.LogIndex
 	// releasedIn is the generation in which the blob was staged or released.
 	releasedIn model.Generation
+	// owner is nil unless the blob belongs to the recovery log.
+	owner *indexcmd.AddRecoveryBlob
 }
 
 // stageBlob checks a blob that the index has just accepted.
@@ -59,6 +61,28 @@ func (o *oracle) linkBlobs(blobs []model.BlobRef, upload model.UploadID) {
 			reportViolation("I2: blob %s was linked but is not staged under upload %d", blob.ID, upload)
 		}
 		record.state = blobLive
+	}
+}
+
+// observeRecoveryStep lets the index release only the blobs to which its newest segment does not lead.
+func (o *oracle) observeRecoveryStep(step *indexcmd.RecoveryLogStep) {
+	if added := step.AddBlob; added != nil {
+		o.stageBlob(added.Blob.ID, 0, added.Placement)
+		record := o.blobs[added.Blob.ID]
+		record.state, record.owner, o.recoveryBlobs = blobLive, added, append(o.recoveryBlobs, record)
+	} else if step.ReleaseGarbage != 0 {
+		chain := o.reference.GetRecoveryChain()
+		for _, record := range o.recoveryBlobs {
+			isNeeded := record.owner.SegmentEnd > chain.Linked.Applied.Index ||
+				record.owner.SegmentEnd >= chain.Newest.Last.Index
+			if id := record.owner.Checkpoint; id != 0 {
+				isNeeded = id == chain.Linked.ID || id == chain.Complete.ID || id == chain.Pending
+			}
+			if !isNeeded && record.state == blobLive {
+				o.countPath(pathRecoveryBlobReleased)
+				o.doomBlobs([]model.BlobRef{record.owner.Blob})
+			}
+		}
 	}
 }
 
@@ -150,7 +174,7 @@ func (o *oracle) checkBlobCopies(placementMap *ring.Map, id model.BlobID) {
 				node.Name, partition.ID, id)
 		}
 	}
-	if copyCount < o.replicaCount {
+	if copyCount < o.replicaCount && !o.hasLostReplicas {
 		reportViolation("P5: the holders of partition %d have %d copies of blob %s; expected %d",
 			partition.ID, copyCount, id, o.replicaCount)
 	}
@@ -192,7 +216,7 @@ func (o *oracle) observeStore(d *dataProcess) {
 	disk.blobs = listed
 	slices.SortFunc(deleted, model.BlobID.Compare)
 	for _, id := range deleted {
-		if o.isBeyondBounds {
+		if o.isHistoryAbandoned {
 			o.checkDeletionAfterDisaster(d, id)
 			continue
 		}

@@ -37,7 +37,7 @@ func (o *oracle) observeConfigCommand(command *indexcmd.Command) {
 
 // checkConfig requires records that were current at startIndex or later (P2).
 func (o *oracle) checkConfig(startIndex model.LogIndex, accessKeyID string, resolution metaclient.Resolution) {
-	if o.isBeyondBounds {
+	if o.isHistoryAbandoned {
 		return
 	}
 	document, secret := string(resolution.Bucket.Documents[model.DocumentTags]), ""

@@ -6,6 +6,7 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 )
 
@@ -14,8 +15,11 @@ type mutation struct {
 	key string
 	// tag identifies the request, and is the MD5 of the object that a PUT writes.
 	tag [16]byte
-	// abandonedAt is when the client disconnects.
-	invokedAt, abandonedAt time.Duration
+	// arrivedAt is when the gateway receives the request, and abandonedAt when its connection is closed.
+	invokedAt, arrivedAt, abandonedAt time.Duration
+	signing                           metaclient.Signing
+	// successor, unless nil, is a request that the client has sent after it gave up this one.
+	successor *mutation
 	// isBehindProxy hides the disconnection from the gateway.
 	isBehindProxy bool
 	// isRefused is set once the client has been told that the request had no effect.
@@ -100,6 +104,8 @@ func markApplied(request *mutation) {
 		reportViolation("I2: a mutation of %s took effect twice", request.key)
 	case request.isRefused:
 		reportViolation("P2: a mutation of %s took effect after it was refused", request.key)
+	case request.successor != nil && request.successor.isApplied:
+		reportViolation("I6: a held mutation of %s took effect after its client's next one", request.key)
 	}
 	request.isApplied = true
 }
@@ -108,7 +114,7 @@ func markApplied(request *mutation) {
 func (o *oracle) observeDeliveredListing(logIndex model.LogIndex) {
 	for key, history := range o.keys {
 		listed := o.listVersions(key, logIndex)
-		if o.isBeyondBounds || len(listed) == 0 {
+		if o.isHistoryAbandoned || len(listed) == 0 {
 			continue
 		}
 		newest := listed[len(listed)-1].Version
@@ -187,7 +193,7 @@ func (o *oracle) changeVersions(key string, added *model.Object, isRemoved func(
 func (o *oracle) observeOutcome(request *mutation, err error) {
 	request.isRefused = err != nil && model.CodeOf(err) != model.CodeOutcomeUnknown
 	switch {
-	case o.isBeyondBounds:
+	case o.isHistoryAbandoned:
 	case err == nil && !request.isApplied:
 		reportViolation("P1: a mutation of %s was acknowledged but not applied", request.key)
 	case request.isRefused && request.isApplied:
@@ -200,10 +206,9 @@ func (o *oracle) observeOutcome(request *mutation, err error) {
 // checkLookup compares an answer with the model at a log index that was the newest at some time during
 // the lookup. That makes the log order a linearization (P2).
 func (o *oracle) checkLookup(key string, logIndex model.LogIndex, actual *model.Object) {
-	if o.isBeyondBounds {
+	if o.isHistoryAbandoned {
 		return
 	}
-	o.result.ReadCount++
 	expected := o.findObject(key, logIndex)
 	if (expected == nil) != (actual == nil) ||
 		(expected != nil && (expected.MD5 != actual.MD5 || !slices.Equal(expected.Blobs, actual.Blobs))) {
@@ -211,11 +216,18 @@ func (o *oracle) checkLookup(key string, logIndex model.LogIndex, actual *model.
 	}
 }
 
-func (o *oracle) checkListing(logIndex model.LogIndex, hasAllVersions bool, actual []indexquery.ListedObject) {
-	if o.isBeyondBounds {
-		return
+// checkListing requires the model at storedIndex, which the response names, and also at startIndex if that is later.
+func (o *oracle) checkListing(
+	startIndex, storedIndex model.LogIndex, hasAllVersions bool, actual []indexquery.ListedObject,
+) {
+	if !o.isHistoryAbandoned {
+		o.result.ReadCount++
+		o.compareListing(storedIndex, hasAllVersions, actual)
+		o.compareListing(max(startIndex, storedIndex), hasAllVersions, actual)
 	}
-	o.result.ReadCount++
+}
+
+func (o *oracle) compareListing(logIndex model.LogIndex, hasAllVersions bool, actual []indexquery.ListedObject) {
 	var expected []*model.Object
 	for number := range o.keyCount {
 		key := formatKey(number)

@@ -50,7 +50,7 @@ func (o *oracle) findLastChange(key string, logIndex model.LogIndex) (changeInde
 
 // auditLaggingMembers audits, for each member, the keys that have changed since its applied index.
 func (s *simulation) auditLaggingMembers() {
-	if s.oracle.isBeyondBounds {
+	if s.oracle.isHistoryAbandoned {
 		return
 	}
 	for _, node := range s.metaNodes {
@@ -59,6 +59,9 @@ func (s *simulation) auditLaggingMembers() {
 		}
 		// A gateway may have seen no more than this member has.
 		witness := node.running.core.GetStatus().Witness
+		if s.oracle.mayLoseGroup {
+			witness = node.running.commits.DescribeState(node.running.index.GetState()).Witness
+		}
 		appliedIndex := node.running.index.GetPosition().Index
 		if appliedIndex >= s.oracle.lastChangeIndex {
 			continue
@@ -114,8 +117,13 @@ func (s *simulation) runAllRounds(
 	responses := make([]*quorumread.Response, len(calls))
 	for index, call := range calls {
 		member := nodes[index].running
+		answer := member.answerFromStorage
+		if s.oracle.mayLoseGroup && s.oracle.hasAudits {
+			// Only the commit core silences a group that was rolled back. Elsewhere the probes alone must suffice.
+			answer = member.answerQuorumRead
+		}
 		// A refusal is a nil response.
-		responses[index], _ = member.answerQuorumRead(&call.Request, member.index.LookUp)
+		responses[index], _ = answer(&call.Request, member.index.LookUp)
 		if responses[0] == nil {
 			return
 		}
@@ -143,8 +151,8 @@ func (s *simulation) auditProbe(node *metaNode, key string) {
 		return
 	}
 	request := &quorumread.Request{Slots: []quorumread.Slot{quorumread.ComputeSlot(key)}}
-	response, err := node.running.answerQuorumRead(request, node.running.index.LookUp)
-	if err != nil {
+	response, err := node.running.answerFromStorage(request, node.running.index.LookUp)
+	if err != nil || !s.oracle.getEntry(response.Applied.GetEntryID()).isFinal {
 		return
 	}
 	bound := response.Probe.BaseIndex

@@ -7,6 +7,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
+	"photostore/internal/meta/commit"
 	"photostore/internal/meta/controller"
 )
 
@@ -16,6 +17,7 @@ const statusInterval = 200 * time.Millisecond
 func (m *metaProcess) buildStatus() *statusapi.Status {
 	status := m.getController().BuildStatus(m.readMonotonicClock().Add(m.leadership.clockOffset), m.getView())
 	status.MetaNodes = []statusapi.MetaNodeStatus{{Name: m.host.name, Role: "leader", IsUp: true}}
+	status.IsRecoverable = m.index.GetRecoveryChain().RecoverableFrom != 0
 	controller.Summarize(status)
 	return status
 }
@@ -28,9 +30,14 @@ func (s *simulation) requestStatus() {
 	}
 	leader.runAfter(0, func() {
 		leader.core.Read(func(err error) {
-			if err == nil && leader.getController() != nil {
-				s.oracle.checkStatus(leader)
+			if err != nil {
+				return
 			}
+			leader.commits.AwaitStored(0, commit.WaitTimeout, func(err error) {
+				if err == nil && leader.getController() != nil {
+					leader.runAfter(0, func() { s.oracle.checkStatus(leader) })
+				}
+			})
 		})
 	})
 }
@@ -57,6 +64,9 @@ func (m *metaProcess) listLiveBlobs() (blobs []model.BlobID) {
 // of N nodes that are not down, in as many of the stated failure domains as possible. It uses neither
 // the owners nor the confirmations in the map.
 func (o *oracle) checkStatus(leader *metaProcess) {
+	if leader.getController() == nil {
+		return
+	}
 	status := leader.buildStatus()
 	if status.Safety != statusapi.SafetySafe {
 		return

@@ -67,59 +67,107 @@ const (
 	pathAbandonedDropped
 	pathBackdated
 	pathLaterAttemptWon
+	pathAttemptSuperseded
+	pathStampRefused
+	pathLogNodesChanged
+	pathEpochBegun
+	pathEpochOvertaken
+	pathFrameRefused
+	pathLogGap
+	pathLogRestarted
+	pathTailOverwritten
+	pathTailReleased
+	pathStoredWithoutReplacedNodes
+	pathLogConfirmed
+	pathRecoveryBlobReleased
+	pathLookupUnstored
+	pathUnstoredView
+	pathUnstoredMap
+	pathMetaDisksLost
+	pathFencedByLog
+	pathRestored
+	pathRestoreInterrupted
+	pathRestoreCompared
+	pathSegmentReplayed
+	pathEntryTakenBack
+	pathFormerGroupReturned
 	pathCount
 )
 
 // pathDescriptions names each path, and gives the part of the log message, if any, that shows it.
 var pathDescriptions = [pathCount]struct{ name, logMessage string }{
-	pathLeaderChange:            {name: "leader change"},
-	pathReadRefused:             {name: "read refused without a majority"},
-	pathRetryDeduplicated:       {name: "resent batch deduplicated"},
-	pathBatchRefused:            {name: "late batch refused"},
-	pathConflict:                {name: "mutation rejected as a conflict"},
-	pathBelowFloor:              {name: "blob rejected below the floor"},
-	pathMissingAck:              {name: "blob rejected for its acknowledgements"},
-	pathOldEpoch:                {name: "blob rejected for its epoch"},
-	pathUploadExpired:           {name: "upload expired"},
-	pathSnapshotInstalled:       {"snapshot installed", "installed a snapshot"},
-	pathPrefetch:                {name: "rows prefetched"},
-	pathKeyFilterLoaded:         {"stored key filter loaded", "loaded the stored key filter"},
-	pathKeyFilterRebuilt:        {"full key filter rebuilt", "rebuilding the key filter"},
-	pathMemberInterrupted:       {name: "power loss inside a snapshot install or a truncation"},
-	pathMemberReplaced:          {"member rejoined as a learner", "returned without its Raft state"},
-	pathRollbackDetected:        {"rollback of a member detected", "has lost acknowledged log entries"},
-	pathWitnessFallback:         {"member started on witnesses alone", "relying on witnesses"},
-	pathStalledLeader:           {"stalled leader handed over", "the disk has stalled"},
-	pathSubstitute:              {name: "substitute owner assigned"},
-	pathFormerOwnerReleased:     {name: "former owners released"},
-	pathNodeRetired:             {name: "retirement finished"},
-	pathRetirementCanceled:      {name: "finished retirement canceled"},
-	pathBackfillFetch:           {name: "backfill fetch"},
-	pathLossReported:            {"confirmation revoked after a loss", "found missing or corrupt blobs"},
-	pathCorruptionDetected:      {name: "corrupt blob detected"},
-	pathDiskFailed:              {"data disk failed", "disk failed"},
-	pathCrashInsideWrite:        {name: "power loss inside a data disk operation"},
-	pathLateWrite:               {name: "write completed below the floor"},
-	pathWrongIndex:              {name: "answer from a wrong index"},
-	pathOrphanDeleted:           {name: "orphan deleted"},
-	pathPurgedDeleted:           {name: "purged blob deleted"},
-	pathMovedDeleted:            {name: "moved blob deleted"},
-	pathUploadCompleted:         {name: "multipart upload completed"},
-	pathVersionDeleted:          {name: "version deleted"},
-	pathMembersChanged:          {name: "member added or removed during the faults"},
-	pathSafeStatus:              {name: "SAFE status compared with the disks"},
-	pathLookupWithoutLeader:     {name: "lookup confirmed without a leader"},
-	pathLookupHedged:            {name: "lookup hedged"},
-	pathLookupUnconfirmed:       {name: "lookup repeated with ReadIndex"},
-	pathProbeDuringMemberChange: {name: "probe from a member that lacks a membership change"},
-	pathCachedConfigOutdated:    {name: "cached configuration found outdated"},
-	pathAudit:                   {name: "answer of a lagging member audited"},
-	pathVersionExpired:          {name: "version expired"},
-	pathBatchShared:             {name: "batch shared by several commands"},
-	pathDelayedConflict:         {name: "delayed mutation refused after a conflict"},
-	pathAbandonedDropped:        {name: "abandoned mutation dropped"},
-	pathBackdated:               {name: "overtaken PUT backdated"},
-	pathLaterAttemptWon:         {name: "blob stored by a hedge or a retry"},
+	pathLeaderChange:               {name: "leader change"},
+	pathReadRefused:                {name: "read refused without a majority"},
+	pathRetryDeduplicated:          {name: "resent batch deduplicated"},
+	pathBatchRefused:               {name: "late batch refused"},
+	pathConflict:                   {name: "mutation rejected as a conflict"},
+	pathBelowFloor:                 {name: "blob rejected below the floor"},
+	pathMissingAck:                 {name: "blob rejected for its acknowledgements"},
+	pathOldEpoch:                   {name: "blob rejected for its epoch"},
+	pathUploadExpired:              {name: "upload expired"},
+	pathSnapshotInstalled:          {"snapshot installed", "installed a snapshot"},
+	pathPrefetch:                   {name: "rows prefetched"},
+	pathKeyFilterLoaded:            {"stored key filter loaded", "loaded the stored key filter"},
+	pathKeyFilterRebuilt:           {"full key filter rebuilt", "rebuilding the key filter"},
+	pathMemberInterrupted:          {name: "power loss inside a snapshot install or a truncation"},
+	pathMemberReplaced:             {"member rejoined as a learner", "returned without its Raft state"},
+	pathRollbackDetected:           {"rollback of a member detected", "has lost acknowledged log entries"},
+	pathWitnessFallback:            {"member started on witnesses alone", "relying on witnesses"},
+	pathStalledLeader:              {"stalled leader handed over", "the disk has stalled"},
+	pathSubstitute:                 {name: "substitute owner assigned"},
+	pathFormerOwnerReleased:        {name: "former owners released"},
+	pathNodeRetired:                {name: "retirement finished"},
+	pathRetirementCanceled:         {name: "finished retirement canceled"},
+	pathBackfillFetch:              {name: "backfill fetch"},
+	pathLossReported:               {"confirmation revoked after a loss", "found missing or corrupt blobs"},
+	pathCorruptionDetected:         {name: "corrupt blob detected"},
+	pathDiskFailed:                 {"data disk failed", "disk failed"},
+	pathCrashInsideWrite:           {name: "power loss inside a data disk operation"},
+	pathLateWrite:                  {name: "write completed below the floor"},
+	pathWrongIndex:                 {name: "answer from a wrong index"},
+	pathOrphanDeleted:              {name: "orphan deleted"},
+	pathPurgedDeleted:              {name: "purged blob deleted"},
+	pathMovedDeleted:               {name: "moved blob deleted"},
+	pathUploadCompleted:            {name: "multipart upload completed"},
+	pathVersionDeleted:             {name: "version deleted"},
+	pathMembersChanged:             {name: "member added or removed during the faults"},
+	pathSafeStatus:                 {name: "SAFE status compared with the disks"},
+	pathLookupWithoutLeader:        {name: "lookup confirmed without a leader"},
+	pathLookupHedged:               {name: "lookup hedged"},
+	pathLookupUnconfirmed:          {name: "lookup repeated with ReadIndex"},
+	pathProbeDuringMemberChange:    {name: "probe from a member that lacks a membership change"},
+	pathCachedConfigOutdated:       {name: "cached configuration found outdated"},
+	pathAudit:                      {name: "answer of a lagging member audited"},
+	pathVersionExpired:             {name: "version expired"},
+	pathBatchShared:                {name: "batch shared by several commands"},
+	pathDelayedConflict:            {name: "delayed mutation refused after a conflict"},
+	pathAbandonedDropped:           {name: "abandoned mutation dropped"},
+	pathBackdated:                  {name: "overtaken PUT backdated"},
+	pathLaterAttemptWon:            {name: "blob stored by a hedge or a retry"},
+	pathAttemptSuperseded:          {name: "held request refused by the attempt rule"},
+	pathStampRefused:               {name: "commit refused for the clocks"},
+	pathLogNodesChanged:            {name: "log nodes changed"},
+	pathEpochBegun:                 {"epoch of the recovery log begun", "began an epoch"},
+	pathEpochOvertaken:             {"leader overtaken by a higher epoch", "has promised a higher epoch"},
+	pathFrameRefused:               {name: "frame refused for its epoch"},
+	pathLogGap:                     {"frame that skips entries", "the recovery log has a gap"},
+	pathLogRestarted:               {name: "recovery log restarted from a new checkpoint"},
+	pathTailOverwritten:            {name: "tail file overwritten"},
+	pathTailReleased:               {name: "frames of a former log node released"},
+	pathStoredWithoutReplacedNodes: {name: "entries stored on the next log nodes for a lost quorum"},
+	pathLogConfirmed:               {name: "lost log nodes given up by the operator"},
+	pathRecoveryBlobReleased:       {name: "segment or checkpoint released"},
+	pathLookupUnstored:             {name: "lookup of a key with an unstored change"},
+	pathUnstoredView:               {name: "read answered from a view with unstored entries"},
+	pathUnstoredMap:                {name: "unstored placement map sent"},
+	pathMetaDisksLost:              {name: "metadata disks wiped or rolled back at once"},
+	pathFencedByLog:                {name: "leader fenced by the recovery log"},
+	pathRestored:                   {name: "exact restore completed"},
+	pathRestoreInterrupted:         {name: "power loss inside a restore"},
+	pathRestoreCompared:            {name: "restored index compared by checksum"},
+	pathSegmentReplayed:            {name: "segment replayed by a restore"},
+	pathEntryTakenBack:             {name: "applied entry taken back by a restore"},
+	pathFormerGroupReturned:        {name: "replaced group started again"},
 }
 
 func (p Path) String() string { return pathDescriptions[p].name }
@@ -128,6 +176,8 @@ func (s *simulation) countPath(path Path) { s.result.PathCounts[path]++ }
 
 func (o *oracle) countRejection(command *indexcmd.Command, failure *model.Error) {
 	switch isBlob := command.PutObject != nil || command.StageBlob != nil; {
+	case failure.Message == indexcmd.ErrSuperseded.Message:
+		o.countPath(pathAttemptSuperseded)
 	case failure.Code == model.CodeConflict:
 		o.countPath(pathConflict)
 	case isBlob && strings.Contains(failure.Message, "has generation"):
@@ -142,7 +192,7 @@ func (o *oracle) countRejection(command *indexcmd.Command, failure *model.Error)
 // countRefusal takes the error with which the metadata client has completed a command.
 func (s *simulation) countRefusal(failure *model.Error) {
 	switch {
-	case strings.Contains(failure.Message, "would undo a newer one"):
+	case strings.Contains(failure.Message, "and would undo a newer one"):
 		s.countPath(pathDelayedConflict)
 	case strings.Contains(failure.Message, errDisconnected.Error()):
 		s.countPath(pathAbandonedDropped)
@@ -203,7 +253,7 @@ func (l logObserver) Handle(_ context.Context, record slog.Record) error {
 	if l.trace != nil {
 		l.writeTrace("%s: %s %v", l.node, record.Message, slices.Collect(record.Attrs))
 	}
-	if strings.HasPrefix(record.Message, "blob is lost") && !l.oracle.isBeyondBounds {
+	if strings.HasPrefix(record.Message, "blob is lost") && !l.oracle.isHistoryAbandoned && !l.oracle.hasLostReplicas {
 		reportViolation("P1: %s declared a blob lost: %v", l.node, slices.Collect(record.Attrs))
 	}
 	return nil

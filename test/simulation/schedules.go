@@ -20,7 +20,8 @@ const (
 )
 
 // ListSchedules returns scripted schedules that would give a wrong answer without one rule of package
-// quorumread, of replica's catchUpState or of metaclient's commits. Random faults seldom or never produce them.
+// quorumread, of replica's catchUpState, of metaclient's commits or of a restore.
+// Random faults seldom or never produce them.
 func ListSchedules() []Scenario {
 	return []Scenario{
 		{"paused-gateway", (*simulation).runPausedGateway},
@@ -33,6 +34,8 @@ func ListSchedules() []Scenario {
 		{"lost-write", (*simulation).runLostWrite},
 		{"overtaken-delete", (*simulation).runOvertakenDelete},
 		{"expiry-before-late-delete", (*simulation).runExpiryBeforeLateDelete},
+		{"restore-on-stalled-disk", (*simulation).runRestoreOnStalledDisk},
+		{"former-group-confirms-cache", (*simulation).runFormerGroupConfirmsCache},
 		{"forgotten-result", (*simulation).runForgottenResult},
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/consensus/replica"
@@ -171,14 +172,21 @@ func (s *simulation) runDiscardDuringRead() {
 // runLongerFork: a rollback forks the log, as in runForgottenTerm. The abandoned branch holds no write
 // but is longer, so its member's applied index exceeds that of a write on the other branch.
 func (s *simulation) runLongerFork() {
+	const abandonedEntryCount = 100
 	first, followers := s.formGroup(3)
 	damaged, abandoned := followers[0], followers[1]
-	s.exceedBounds()
+	s.allowGroupLoss()
 	s.stopMetaNode(first, false)
 	s.cutOffClients(observationTime)
 	s.runUntil(s.now + replica.TickInterval)
 	oldDisk := copyMetaDisk(damaged)
-	s.runUntil(s.now + observationTime - 2*settleTime)
+	s.runUntil(s.now + restartTime)
+	for range abandonedEntryCount { // Without log nodes in reach, the leader adds no entry of its own.
+		for _, node := range followers {
+			node.running.core.Propose(codec.Marshal(indexcmd.Batch{}), func([]byte, model.LogIndex, error) {})
+		}
+	}
+	s.runUntil(s.now + observationTime - restartTime - 2*settleTime)
 	s.isolateMembers(abandoned)
 	s.replaceMetaDisk(damaged, oldDisk)
 	s.runUntil(s.now + settleTime) // A report that is still in flight would prevent the fork.
@@ -200,7 +208,7 @@ func (s *simulation) runLostWrite() {
 	oldDisks := []*vfs.MemFS{copyMetaDisk(damaged[0]), copyMetaDisk(damaged[1])}
 	s.putObjects(1, 1)
 	witness := s.operator.GetState().Witness
-	s.exceedBounds()
+	s.allowGroupLoss()
 	s.stopMetaNode(leader, false)
 	s.isolateMembers(s.metaNodes...)
 	s.runUntil(s.now + settleTime)

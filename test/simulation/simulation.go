@@ -1,10 +1,10 @@
 // Package simulation runs a whole cluster from a seed, on a simulated clock, network and disks.
 //
-// The Raft driver, the index, the controller, the reconciler, the blob store, the data node's fencing
-// and the gateway's decisions about lookups, commits and blob writes are the production code. The S3
-// layer, the routing of calls, blob reads and the transport are simplified. A run has three phases: the
-// cluster forms, it serves requests under faults, and it must converge. An oracle checks the
-// invariants at every step that could break one.
+// The Raft driver, the commit core, the index, the controller, the reconciler, the blob store, the tail file, the
+// data node's fencing, the decisions of a restore, and the gateway's decisions about lookups, commits and blob
+// writes are the production code. The S3 layer, the routing of calls, blob reads, the schedule of segments and the
+// transport are simplified. A run has three phases: the cluster forms, it serves requests under faults, and it must
+// converge. An oracle checks the invariants at every step that could break one.
 package simulation
 
 import (
@@ -21,7 +21,9 @@ import (
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/data/logtail"
 	"photostore/internal/meta/consensus/replica"
 )
 
@@ -31,6 +33,7 @@ const (
 	phaseTimeout = 2 * time.Minute
 	pollInterval = 250 * time.Millisecond
 	gatewayCount = 2
+	clusterID    = 1
 )
 
 // Result describes one run.
@@ -59,6 +62,10 @@ type parameters struct {
 	// keyFilterStep is index.Tuning.KeyFilterStep.
 	keyFilterStep int
 	isPrefetching bool
+	// losesGroup selects the faults that destroy any number of metadata disks.
+	losesGroup      bool
+	segmentInterval time.Duration
+	maxTailBytes    int64
 }
 
 // faultRates are probabilities for each request.
@@ -83,8 +90,12 @@ type simulation struct {
 	traceHash hash.Hash64
 
 	metaNodes []*metaNode
-	dataNodes []*dataNode
-	gateways  []*host
+	// formerMetaNodes have been replaced by metaNodes.
+	formerMetaNodes []*metaNode
+	// checkpoints holds the files of each checkpoint of the recovery log.
+	checkpoints map[recoverylog.CheckpointID]snapshot
+	dataNodes   []*dataNode
+	gateways    []*host
 	// operator issues the administrative commands, and the last requests.
 	operator *gateway
 
@@ -95,6 +106,8 @@ type simulation struct {
 	// spareMetaNode starts outside the group.
 	spareMetaNode    *metaNode
 	leavingNodeCount int
+	// tailLossIndex bounds the entries of which a destroyed tail file may have had a copy.
+	tailLossIndex uint64
 	// interceptMessage, unless nil, reports whether a scripted schedule keeps a Raft message from the network.
 	interceptMessage func(sender *metaProcess, envelope replica.Envelope) bool
 }
@@ -102,12 +115,13 @@ type simulation struct {
 // Run simulates one seed and returns the first violation. trace, unless nil, receives the faults,
 // the commits and the nodes' logs.
 func Run(seed uint64, trace io.Writer) (Result, error) {
-	return runScenario(seed, trace, (*simulation).runFaultsWithinBounds)
+	return runScenario(seed, trace, (*simulation).runRandomFaults)
 }
 
 func runScenario(seed uint64, trace io.Writer, scenario func(*simulation)) (result Result, err error) {
 	s := &simulation{
 		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, 0))}, trace: trace, traceHash: fnv.New64a(),
+		checkpoints: map[recoverylog.CheckpointID]snapshot{},
 	}
 	s.oracle = newOracle(s)
 	defer func() {
@@ -124,12 +138,22 @@ func runScenario(seed uint64, trace io.Writer, scenario func(*simulation)) (resu
 	return result, nil
 }
 
-func (s *simulation) runFaultsWithinBounds() {
+func (s *simulation) runRandomFaults() {
+	if s.losesGroup = s.drawChance(0.5); !s.losesGroup {
+		s.maxTailBytes = drawElement(&s.scheduler, 128<<10, s.maxTailBytes)
+	}
 	s.formCluster()
+	if s.losesGroup {
+		s.allowGroupLoss()
+		s.startRestoreOperator()
+	}
 	s.spareMetaNode = s.addMetaNode()
 	s.startAudits()
 	s.startLoad()
 	s.startFaults(s.listFaults())
+	if s.losesGroup {
+		s.startGroupFaults()
+	}
 	s.drawRequestFaults()
 	s.runUntil(s.faultsEndAt)
 	s.stopFaults()
@@ -158,7 +182,9 @@ func (s *simulation) drawParameters(seed uint64) {
 		settings: model.NewSettings(drawElement(draw, 0, time.Second, 4*time.Second),
 			drawElement(draw, time.Second, 2*time.Second, 3*time.Second)),
 		retainedLogBytes: drawElement[uint64](draw, 1<<7, 1<<9, 4<<10, 1<<20),
-		maxRequestGap:    drawElement(draw, 250*time.Millisecond, 600*time.Millisecond),
+		maxRequestGap:    drawElement(draw, 150*time.Millisecond, 400*time.Millisecond),
+		segmentInterval:  drawElement(draw, 500*time.Millisecond, time.Second, 3*time.Second),
+		maxTailBytes:     logtail.MaxSizeBytes,
 	}
 	// These change no result. They take no draw, so that a seed keeps its schedule.
 	s.keyFilterStep, s.isPrefetching = 1+int(seed%5), seed%3 != 0
@@ -166,7 +192,7 @@ func (s *simulation) drawParameters(seed uint64) {
 }
 
 func (s *simulation) addMetaNode() *metaNode {
-	node := &metaNode{host: s.addHost(fmt.Sprint("meta-", len(s.metaNodes)+1)), disk: vfs.NewCrashableMem()}
+	node := &metaNode{host: s.addHost(fmt.Sprint("meta-", len(s.listKnownMetaNodes())+1)), disk: vfs.NewCrashableMem()}
 	s.metaNodes = append(s.metaNodes, node)
 	s.startMetaNode(node)
 	return node
@@ -183,14 +209,15 @@ func (s *simulation) formCluster() {
 	record, err := first.core.BeginBootstrap(reports[1:], model.EntryID{})
 	requireSuccess(err, "begin the bootstrap")
 	_, err = first.storage.CreateGroup(record,
-		codec.Marshal(indexcmd.Batch{Version: indexcmd.BatchVersion, Cluster: 1, Commands: []indexcmd.Command{{
+		codec.Marshal(indexcmd.Batch{Version: indexcmd.BatchVersion, Cluster: clusterID, Commands: []indexcmd.Command{{
+			FirstDataKey: &dataKey,
 			Initialize: &indexcmd.Initialize{
 				Format: model.NewestFormat, PartitionCount: s.partitionCount, ReplicaCount: s.replicaCount,
 				Settings: s.settings, AccessKey: model.AccessKey{ID: permanentKeyID, Secret: "secret"},
 			},
 		}}}))
 	requireSuccess(err, "create the group")
-	first.core.CompleteBootstrap(record)
+	first.completeBootstrap(record)
 
 	for range s.dataNodeCount {
 		s.addDataNode()
@@ -204,6 +231,7 @@ func (s *simulation) formCluster() {
 	}
 	s.operator = newGateway(s.startProcess(s.addHost("operator")))
 	s.waitUntil(s.checkMembers)
+	s.waitUntil(s.checkLogNodes)
 	s.runOperatorTask(func() error {
 		s.operator.ObserveState(s.findLeader().getView().State)
 		_, err := s.operator.Commit(context.Background(), indexcmd.Command{CreateBucket: bucket})
@@ -232,9 +260,11 @@ func (s *simulation) waitAtMost(timeout time.Duration, check func() error) {
 	}
 }
 
-func (s *simulation) runOperatorTask(run func() error) {
+func (s *simulation) runOperatorTask(run func() error) { s.runTask(s.operator.process, run) }
+
+func (s *simulation) runTask(owner *process, run func() error) {
 	isDone := false
-	s.operator.startTask(func() {
+	owner.startTask(func() {
 		requireSuccess(run(), "a request without faults")
 		isDone = true
 	})
@@ -245,7 +275,7 @@ func (s *simulation) runOperatorTask(run func() error) {
 
 // closeNodes releases the goroutines. A failed run skips it, because its state is undefined.
 func (s *simulation) closeNodes() {
-	for _, node := range s.metaNodes {
+	for _, node := range s.listKnownMetaNodes() {
 		s.stopMetaNode(node, false)
 	}
 	for _, remaining := range s.hosts {

@@ -25,9 +25,10 @@ var (
 	firstSeed         = flag.Uint64("first-seed", 0, "first seed")
 	seedCount         = flag.Uint64("seeds", quickSeedCount, "number of seeds of TestSeeds")
 	disasterSeedCount = flag.Uint64("disaster-seeds", 10, "number of seeds of each disaster and scripted schedule")
+	protocolSeedCount = flag.Uint64("protocol-seeds", 200, "number of seeds of TestLogProtocol")
 	replayCount       = flag.Uint64("replays", 20, "number of seeds of TestSeedGivesSameTrace")
 	isTraced          = flag.Bool("trace-seeds", false, "print the faults, commits and logs of each seed")
-	stopPattern       = flag.String("stop-at", "", "regular expression of a violation that ends TestSeeds")
+	stopPattern       = flag.String("stop-at", "", "regular expression of a violation that ends the seeds")
 )
 
 func TestMain(m *testing.M) {
@@ -53,6 +54,10 @@ func getTrace(t *testing.T) io.Writer {
 	return nil
 }
 
+func matchesStopPattern(err error) bool {
+	return *stopPattern != "" && regexp.MustCompile(*stopPattern).MatchString(err.Error())
+}
+
 func TestSeeds(t *testing.T) {
 	var total simulation.Result
 	var totalMutex sync.Mutex
@@ -63,9 +68,7 @@ func TestSeeds(t *testing.T) {
 		}
 		result, err := simulation.Run(seed, getTrace(t))
 		if err != nil {
-			if *stopPattern != "" && regexp.MustCompile(*stopPattern).MatchString(err.Error()) {
-				isStopped.Store(true)
-			}
+			isStopped.CompareAndSwap(false, matchesStopPattern(err))
 			t.Errorf("%v\nreplay: go test ./test/simulation -run TestSeeds -first-seed %d -seeds 1 -trace-seeds",
 				err, seed)
 		}
@@ -86,6 +89,35 @@ func TestSeeds(t *testing.T) {
 	for path, count := range total.PathCounts {
 		t.Logf("%v: %d", simulation.Path(path), count)
 		assert.True(t, count > 0 || *seedCount < quickSeedCount, "no seed reached the path %q", simulation.Path(path))
+	}
+}
+
+func TestLogProtocol(t *testing.T) {
+	var total simulation.ProtocolResult
+	var totalMutex sync.Mutex
+	var isStopped atomic.Bool
+	runSeeds(*protocolSeedCount, func(seed uint64) {
+		if isStopped.Load() {
+			return
+		}
+		result, err := simulation.RunLogProtocol(seed)
+		if err != nil {
+			isStopped.CompareAndSwap(false, matchesStopPattern(err))
+			t.Errorf("%v\nreplay: go test ./test/simulation -run TestLogProtocol -first-seed %d -protocol-seeds 1",
+				err, seed)
+		}
+		totalMutex.Lock()
+		defer totalMutex.Unlock()
+		total.EpochCount += result.EpochCount
+		total.AcknowledgedCount += result.AcknowledgedCount
+		total.SetChangeCount += result.SetChangeCount
+		total.FenceCount += result.FenceCount
+		total.AuditCount += result.AuditCount
+	})
+	t.Logf("%+v", total)
+	if *protocolSeedCount >= quickSeedCount {
+		assert.Positive(t,
+			min(total.EpochCount, total.AcknowledgedCount, total.SetChangeCount, total.FenceCount, total.AuditCount))
 	}
 }
 
