@@ -72,6 +72,8 @@ func countEntriesOfFullIndex(t *testing.T, sendRequest func(*harness.Bucket)) in
 		}
 		return nil
 	})
+	// The status can be ahead of the gateway, which has the setting at the latest with this answer.
+	require.ErrorContains(t, bucket.PutObject(t.Context(), "photo", nil), "a metadata disk is nearly full")
 
 	client := cluster.ConnectMetadata()
 	before, err := client.RefreshState(t.Context())
