@@ -6,7 +6,7 @@ The tests of the storage code run on a file system in memory, or on a Pebble tha
 So each belief was compared with that layer: Pebble v2.1.7, etcd raft v3.7.0 and the `fsync` of ext4 and XFS by their source, and hard disks by published descriptions.
 The rows marked * rest on documented behaviour that was not read again or tried. No real power loss or bad sector was injected.
 
-Three beliefs were wrong, and each now has a test that failed first.
+Four beliefs were wrong, and each now has a test that failed first.
 
 ## The tail file
 
@@ -33,7 +33,7 @@ descriptor, so no test had used the window. A window that fails is now tried onc
 |---|---|
 | Pebble drops a table of one tombstone by itself | **Wrong as a bound.** That compaction has the lowest priority, and the pass did not wait for it. 20 of 20 passes left the key with automatic compactions off, and 0 of 20 on an idle database |
 | A check for snapshots at the start of a step suffices | **Wrong.** A probe repeats the table's first key, which may be a deleted one. A snapshot that opens during the step keeps the probe: 20 of 20 passes left the name |
-| `Compact` takes a range to the last level | Holds if that level overlaps the range, or is the base level. A chunk ends at a key of that level. It can fail only for a last chunk whose first key has since been deleted, with no table after it; not fixed |
+| `Compact` takes a range to the last level | **Wrong.** It goes one level below the deepest that the range overlaps. That stops short after the last table of the last level, so the call is repeated there |
 | `NumDeletions` counts range deletions, and `SnapshotPinnedKeys` the other dead rows | Holds. 20 random histories with both kinds of deletion left nothing |
 | No table is virtual | Holds. My first guess was that a range deletion cuts a table and leaves its file, but that needs `EnableDeleteOnlyCompactionExcises`, which is off |
 | No value is in a blob file | Holds. Value separation is off |

@@ -175,7 +175,12 @@ func compactRange(ctx context.Context, database *pebble.DB, start, end []byte) (
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(levels[len(levels)-1], func(table pebble.SSTableInfo) bool {
+	lastLevel := levels[len(levels)-1]
+	if len(lastLevel) == 0 && len(slices.Concat(levels[1:]...)) > 0 {
+		// Pebble moves a range only one level below the deepest that it overlaps.
+		return compactRange(ctx, database, start, end)
+	}
+	return slices.DeleteFunc(lastLevel, func(table pebble.SSTableInfo) bool {
 		return table.Properties.NumDeletions == 0 && table.Properties.SnapshotPinnedKeys == 0
 	}), nil
 }

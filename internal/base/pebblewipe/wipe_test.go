@@ -91,7 +91,9 @@ func TestPassLeavesNoDeadRowInAnyFile(t *testing.T) {
 
 // openWithoutCompactions returns a database that is like one whose compactions are all busy with other tables.
 func openWithoutCompactions(t *testing.T, listener *pebble.EventListener) (*pebble.DB, *Eraser) {
-	options := &pebble.Options{FS: vfs.Default, DisableAutomaticCompactions: true, EventListener: listener}
+	options := &pebble.Options{
+		FS: vfs.Default, DisableAutomaticCompactions: true, EventListener: listener, LBaseMaxBytes: 4 << 10,
+	}
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	eraser := Configure(options, t.TempDir())
 	database, err := pebble.Open(eraser.directory, options)
@@ -128,4 +130,12 @@ func TestSnapshotThatOpensDuringAStepKeepsNoProbe(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, (<-snapshots).Close())
 	requireErased(t, database, eraser, cursor)
+}
+
+func TestPassErasesKeysBeyondTheLastLevel(t *testing.T) {
+	database, eraser := openWithoutCompactions(t, nil)
+	require.NoError(t, database.Set([]byte("a"), make([]byte, 1<<20), pebble.NoSync))
+	require.NoError(t, database.Compact(t.Context(), nil, endKey, false))
+	require.NoError(t, database.Delete([]byte("dead-key"), pebble.NoSync))
+	requireErased(t, database, eraser, Cursor{NextKey: []byte("b")})
 }
