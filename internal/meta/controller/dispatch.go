@@ -259,7 +259,8 @@ func (d *dispatcher) countOverlaps(claims []ring.Claim) int {
 	count := 0
 	for position, claim := range claims {
 		for _, other := range claims[:position] {
-			count += d.placementMap.GetDomainPath(claim.Node).CountSharedLevels(d.placementMap.GetDomainPath(other.Node))
+			otherPath := d.placementMap.GetDomainPath(other.Node)
+			count += d.placementMap.GetDomainPath(claim.Node).CountSharedLevels(otherPath)
 		}
 	}
 	return count
