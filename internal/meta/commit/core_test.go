@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
 )
 
@@ -183,4 +184,67 @@ func TestEntryIsShownOnlyOnceTheNewSetHasItIfAllFormerNodesAreLost(t *testing.T)
 	require.NoError(t, err)
 	require.Equal(t, "unstored", string(entries[0].Proposal))
 	w.requireCommit(g, "last")
+}
+
+// moveLogOffDeadNodes returns a group that has left its first three nodes for the other three. The former nodes were
+// never told of that, and are down.
+func moveLogOffDeadNodes(t *testing.T) (*world, *group) {
+	w := newWorld(t, 1, 6)
+	w.shown[0].logNodes.Current = w.buildSet(w.tails[:3])
+	g := w.startGroup(w.shown)
+	w.run(time.Second, g)
+	w.requireCommit(g, "first")
+	w.setTailsDown(true, 0, 1, 2)
+	for _, dead := range w.tails[:3] {
+		w.placementMap.FindNodeByDisk(dead.node.Disk).Health = ring.Health{IsDown: true, IsDead: true}
+	}
+	g.getLeader().appendEntry("", new(w.buildSet(w.tails[3:])))
+	w.run(time.Second, g)
+	return w, g
+}
+
+func TestSealAwaitsTheNodesOfTheEndThatWasRead(t *testing.T) {
+	w, g := moveLogOffDeadNodes(t)
+	w.requireCommit(g, "second")
+	search := w.newSearch()
+	search.Advance()
+	w.run(TickInterval)
+	require.Equal(t, PhaseFound, search.GetPhase())
+
+	w.setTailsDown(false, 0, 1, 2) // They answer the seal first.
+	search.Seal()
+	w.run(TickInterval)
+	require.Equal(t, PhaseDone, search.GetPhase())
+	require.Equal(t, g.log[len(g.log)-1].id, search.GetEnd().Last)
+}
+
+// Only the index names the nodes that have the later frames.
+func TestRollbackToAfterAMoveOffDeadNodesIsNoticed(t *testing.T) {
+	w, g := moveLogOffDeadNodes(t)
+	w.requireCommit(g, "second")
+	oldLog := g.log
+	w.requireCommit(g, "lost")
+
+	w.setTailsDown(false, 0, 1, 2)
+	w.setTailsDown(true, 3, 4, 5)
+	restarted := w.startGroup(oldLog)
+	w.run(time.Second, restarted)
+	require.ErrorContains(t, *restarted.getLeader().lookUp("lost"), "silent (data-4, data-5, data-6)")
+	w.setTailsDown(false, 3, 4)
+	w.run(time.Second, restarted)
+	require.True(t, restarted.getLeader().status.IsFenced)
+}
+
+// The leader and a learner remember the former leader, and the other voter has restarted.
+func TestLearnerCountsInNoMajorityThatConfirmsATerm(t *testing.T) {
+	w, g := startServingGroup(t, 3)
+	epoch := w.tails[0].promised
+	g.members[0].restart()
+	g.elect(g.members[1])
+	for _, m := range g.members {
+		m.status.Voters, m.status.HasElectedLeader = m.status.Members[:2], true
+	}
+	w.run(TickInterval, g)
+	w.requireCommit(g, "sealed")
+	require.Greater(t, w.tails[0].promised, epoch)
 }

@@ -62,7 +62,7 @@ func (c *Core) listDataAddresses() (addresses []string) {
 //
 // A tail file that was replaced never answers a seal again. A node that is only dead may, so the log leaves it only
 // for a new set, and only while the cluster has the nodes with which it must take writes (promise P6). A rollback to
-// before that change then goes unnoticed if nothing but the dead nodes returns.
+// before that change then goes unnoticed if the dead nodes return, and answer before any other.
 func (c *Core) isLost(node recoverylog.Node) bool {
 	placementMap := c.config.Index.GetMap()
 	registered, report := placementMap.FindNodeByDisk(node.Disk), c.reports[node.Disk]

@@ -164,6 +164,12 @@ func (c *Core) newSearch(logNodes *indexcmd.LogNodes, awaitsOnlyOwnSets bool) *S
 		Cluster: state.Cluster, Network: c.startCall, ReadClock: c.config.ReadClock, Random: c.config.Random,
 		ListAddresses: c.listDataAddresses, ListKeys: c.config.Index.ListDataKeys, IsLost: c.isLost,
 		OwnSets: []recoverylog.NodeSet{logNodes.Former, logNodes.Current}, AwaitsOnlyOwnSets: awaitsOnlyOwnSets,
+		ListLaterSets: func(end *recoverylog.FrameHeader) []recoverylog.NodeSet {
+			if end.Last.Index >= uint64(logNodes.ChangedAt) {
+				return nil
+			}
+			return []recoverylog.NodeSet{logNodes.Current}
+		},
 		IsObsolete: func(header *recoverylog.FrameHeader) bool {
 			return header.Lineage < state.Lineage ||
 				(header.Lineage == state.Lineage && c.holdsEntry(header.Last, getEarliestStart(logNodes)-1))

@@ -50,6 +50,9 @@ type SearchConfig struct {
 	OwnSets []recoverylog.NodeSet
 	// AwaitsOnlyOwnSets makes them suffice even if there is a frame. That end may be too early.
 	AwaitsOnlyOwnSets bool
+	// ListLaterSets returns the sets that are known to follow end. They must answer too, because the log may have left
+	// the nodes of end without telling them.
+	ListLaterSets func(end *recoverylog.FrameHeader) []recoverylog.NodeSet
 	// IsObsolete selects the frames that are known not to end the log.
 	IsObsolete func(*recoverylog.FrameHeader) bool
 	// IsLost selects the log nodes without which the last frame may be stored again.
@@ -82,6 +85,8 @@ type searchRound struct {
 	// nextScanAt keeps a thousand answers from scanning a thousand addresses each.
 	nextScanAt   time.Time
 	highestEpoch recoverylog.Epoch
+	// readEnd is the end that PhaseReading has found, in the later phases.
+	readEnd *recoverylog.FrameHeader
 	// end is greatest, unless that is obsolete. A lower frame may then be from a history that was given up.
 	greatest, end *recoverylog.FrameHeader
 }
@@ -111,7 +116,9 @@ func (s *Search) GetEnd() *recoverylog.FrameHeader { return s.round.end }
 // silent nodes too.
 func (s *Search) Seal() {
 	highest := max(s.round.highestEpoch, recoverylog.Epoch(uint32(s.config.ReadClock().Unix()))<<32)
+	readEnd := s.round.end
 	s.beginRound(PhaseSealing, highest.GetSuccessor(s.config.Random.Uint32()))
+	s.round.readEnd = readEnd
 	s.Advance()
 }
 
@@ -194,10 +201,18 @@ func (s *Search) findAnswer(tail recoverylog.TailID) int {
 }
 
 func (s *Search) listAwaitedSets() []recoverylog.NodeSet {
-	if end := s.round.end; end != nil && !s.config.AwaitsOnlyOwnSets {
-		return []recoverylog.NodeSet{end.Nodes, end.NextNodes}
+	end := s.round.end
+	if end == nil || s.config.AwaitsOnlyOwnSets {
+		return s.config.OwnSets
 	}
-	return s.config.OwnSets
+	sets := []recoverylog.NodeSet{end.Nodes, end.NextNodes}
+	if readEnd := s.round.readEnd; readEnd != nil && compareFrames(readEnd, end) > 0 {
+		sets = append(sets, readEnd.Nodes)
+	}
+	if s.config.ListLaterSets != nil {
+		sets = append(sets, s.config.ListLaterSets(end)...)
+	}
+	return sets
 }
 
 // hasAnswered is false for a node that lacks a frame which it is known to have synced. Its disk was rolled back.

@@ -113,7 +113,16 @@ func selectWitnessNodes(placementMap *ring.Map) recoverylog.NodeSet {
 		return recoverylog.NodeSet{}
 	}
 	all := buildWitnessSet(placementMap, func(*ring.Node) bool { return true })
-	set := buildWitnessSet(placementMap, func(node *ring.Node) bool { return !node.Health.IsDown })
+	// A request names no disk, so a node and the one that has just replaced it at its address are one copy.
+	nodesByAddress := map[string]model.NodeID{}
+	for node := range placementMap.Nodes() {
+		if hasJoined(node) && !node.Health.IsDown {
+			nodesByAddress[node.Address] = max(nodesByAddress[node.Address], node.ID)
+		}
+	}
+	set := buildWitnessSet(placementMap, func(node *ring.Node) bool {
+		return !node.Health.IsDown && nodesByAddress[node.Address] == node.ID
+	})
 	if len(set.Nodes) == 0 {
 		set = all
 	}
