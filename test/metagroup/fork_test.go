@@ -81,7 +81,7 @@ func TestWritesAfterRollbackSurviveReturnOfIntactMember(t *testing.T) {
 	cluster.Kill(firstLeader)
 	cluster.Resume(rolledBack)
 	cluster.WaitForReadiness(followers...)
-	time.Sleep(forkGCGrace)
+	time.Sleep(3 * forkGCGrace)
 	cluster.Kill(followers...)
 	cluster.RollBackDisk(rolledBack, oldDisk)
 
@@ -165,6 +165,8 @@ func TestRollbackAfterAWrongConfirmationIsRestored(t *testing.T) {
 	client.Close()
 	cluster.Start(dataNames...)
 	waitUntilFenced(t, cluster, metaNames...)
+	time.Sleep(3 * forkGCGrace) // A fenced group has no generation to wait for.
+	requireNothingCollected(t, cluster)
 
 	// The members remember the fork without the data nodes.
 	cluster.KillAll()
