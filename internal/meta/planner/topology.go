@@ -39,31 +39,50 @@ type topology struct {
 	isSingleHost bool
 }
 
-// resolveHostConflicts moves the nodes of each host into the zone and rack of its first node, so that a host is
+// resolveHostConflicts moves the nodes of each host into the zone and rack that most of them state, so that a host is
 // one domain even if its nodes differ in those labels. It returns paths instead if equal host names are probably
-// separate machines: if most names have such a conflict, or if the owners would be in fewer zones or racks.
+// separate machines: if most names have such a conflict, or if the owners would be in fewer zones or racks. A single
+// node that differs from two or more on its host is mislabelled, and its own zone and rack do not count for that.
 func resolveHostConflicts(paths []ring.DomainPath, replicaCount int) []ring.DomainPath {
-	resolved := slices.Clone(paths)
-	firstPaths, conflictingHosts := map[ring.DomainID]ring.DomainPath{}, map[ring.DomainID]bool{}
+	indexesByHost := map[ring.DomainID][]int{}
 	for index, path := range paths {
-		host := path[ring.LevelHost]
-		if first, exists := firstPaths[host]; !exists {
-			firstPaths[host] = path
-		} else if first[ring.LevelRack] != path[ring.LevelRack] {
-			copy(resolved[index][:ring.LevelHost], first[:])
-			conflictingHosts[host] = true
+		indexesByHost[path[ring.LevelHost]] = append(indexesByHost[path[ring.LevelHost]], index)
+	}
+	resolved, labelled, conflictCount := slices.Clone(paths), slices.Clone(paths), 0
+	for _, indexes := range indexesByHost {
+		hostPath, agreeingCount := findMostCommonRack(paths, indexes)
+		if agreeingCount == len(indexes) {
+			continue
+		}
+		conflictCount++
+		for _, index := range indexes {
+			copy(resolved[index][:ring.LevelHost], hostPath[:])
+			if agreeingCount > 1 && agreeingCount == len(indexes)-1 {
+				labelled[index] = resolved[index]
+			}
 		}
 	}
-	if len(conflictingHosts) == 0 || 2*len(conflictingHosts) > len(firstPaths) {
+	if conflictCount == 0 || 2*conflictCount > len(indexesByHost) {
 		return paths
 	}
-	labelledCounts, resolvedCounts := ring.CountDomains(paths), ring.CountDomains(resolved)
+	labelledCounts, resolvedCounts := ring.CountDomains(labelled), ring.CountDomains(resolved)
 	for level := range ring.LevelHost {
 		if resolvedCounts[level] < min(labelledCounts[level], replicaCount) {
 			return paths
 		}
 	}
 	return resolved
+}
+
+// findMostCommonRack returns the first of the paths at indexes whose rack has the most of them, and their number.
+func findMostCommonRack(paths []ring.DomainPath, indexes []int) (ring.DomainPath, int) {
+	counts := map[ring.DomainID]int{}
+	for _, index := range indexes {
+		counts[paths[index][ring.LevelRack]]++
+	}
+	getCount := func(index int) int { return counts[paths[index][ring.LevelRack]] }
+	best := slices.MaxFunc(indexes, func(a, b int) int { return getCount(a) - getCount(b) })
+	return paths[best], getCount(best)
 }
 
 // newTopology needs at least N nodes of placementMap.
