@@ -47,3 +47,24 @@ a zone of one host beside larger ones, and labels are compared without leading z
 **Limit.** A zone that is mistyped on several hosts, or on a metadata node or gateway with a host of its own, looks like a real one.
 
 **Tests.** `TestStatusSaysWhichLossesAreTolerated` and `TestStatusNamesAMistypedZone` in `internal/meta/controller`.
+
+## One mislabelled disk put two copies on its host
+
+**Symptom.** With three hosts in three zones, one disk with another zone left 51 of 256 partitions with two copies on its host.
+
+**Cause.** A host took the labels of its first node. If that was the wrong one, a zone disappeared, which the planner read as separate machines with one name.
+
+**Fix.** A host takes the labels of most of its nodes, and a single node that differs from two or more makes no zone or rack. A tie stays ambiguous, and is a limit.
+
+**Test.** `TestHostWithOneMislabelledDiskHoldsOneCopy` in `internal/meta/controller`.
+
+## A renamed rack took effect before its zone
+
+**Symptom.** Nodes got `--zone` and a new `--rack` in the restart that upgraded them. Copies moved until 13 of 30 objects were in two zones, under `SAFE`.
+
+**Cause.** Before format 5 the leader removed the zone from a registration, and kept the rack that belongs to it.
+
+**Fix.** It proposes the former rack, and registers both labels when the format rises. The state machine of format 4 is unchanged. A leader of 0.4.0 still
+applies the rack, so the manual upgrades the metadata nodes first.
+
+**Test.** `TestRackThatIsRenamedBeforeFormat5TakesEffectWithTheZones` in `internal/meta/controller`.

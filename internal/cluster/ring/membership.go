@@ -22,7 +22,8 @@ func (m *Map) CheckRegistration(registration *Registration) error {
 	if isInConflict(sameDisk) {
 		return model.Errorf(model.CodeConflict,
 			"data node %q at %s is running with the same disk ID, so one directory is a copy of the other: "+
-				"stop the copy, and start it on an empty directory", sameDisk.Name, sameDisk.Address)
+				"stop the copy, which may be either, and empty its directory when the status is SAFE",
+			sameDisk.Name, sameDisk.Address)
 	}
 	if sameName := m.FindNodeByName(registration.Name); isInConflict(sameName) {
 		return model.Errorf(model.CodeConflict,
@@ -79,7 +80,9 @@ func (b *mapBuilder) registerNode(registration Registration, isFull bool) {
 		node.WasRetiring = b.takeRetirement(registration.Disk)
 	} else if node.StartID == registration.StartID && node.State != NodeReplaced {
 		if node.LacksZone(&registration, b.environment.Format) {
-			b.setZone(b.editNode(node), &registration)
+			node = b.editNode(node)
+			b.setZone(node, &registration)
+			node.Rack = registration.Rack
 		}
 		return
 	}

@@ -58,6 +58,10 @@ func (d *failureDetector) admitProcess(view View, request *wire.HeartbeatRequest
 		return nil, err
 	}
 	if view.State.Format < model.Format5 {
+		// The new rack belongs to a zone that cannot be stored yet. Both are registered when the format rises.
+		if node != nil && registration.Zone != "" {
+			registration.Rack = node.Rack
+		}
 		registration.Zone, registration.HasFlash = "", false
 	}
 	// A disk with an error registers too, because it may hold the only copies. Its next heartbeat marks it as dead.

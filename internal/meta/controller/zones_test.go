@@ -110,6 +110,26 @@ func TestZonesOfRunningNodesTakeEffectWithFormat5(t *testing.T) {
 	require.EqualValues(t, 2, f.getStatus().DataNodes[0].Incarnation)
 }
 
+func TestRackThatIsRenamedBeforeFormat5TakesEffectWithTheZones(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, partitionCount, newRackedRegistrations(12, 3))
+	f.view.State.Format = model.Format4
+	zoned := newZonedRegistrations(12)
+	for index, registration := range zoned {
+		f.getNode(index + 1).registration = registration
+		f.restartNodes(index + 1)
+		f.runFor(5 * time.Second)
+	}
+	require.Zero(t, f.countCopiedVnodes())
+	f.view.State.Format = model.Format5
+	f.runFor(5 * time.Second)
+	f.requireThreeZones()
+	require.Zero(t, f.countCopiedVnodes())
+	for _, registration := range zoned {
+		require.Equal(t, registration.GetLabels(), f.view.Map.FindNodeByDisk(registration.Disk).GetLabels())
+	}
+}
+
 func TestNodeWithoutAZoneGetsNoVnodes(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, partitionCount, newZonedRegistrations(6))
