@@ -21,7 +21,8 @@ func TestHostWithOneMislabelledDiskHoldsOneCopy(t *testing.T) {
 					registrations := ringtest.NewRegistrations(1, len(zones)*disksPerHost)
 					for index := range registrations {
 						host := index / disksPerHost
-						registrations[index].Zone, registrations[index].Host = zones[host:host+1], fmt.Sprint("host-", host)
+						registrations[index].Zone = zones[host : host+1]
+						registrations[index].Host = fmt.Sprint("host-", host)
 					}
 					f := newFleet(t, partitionCount, registrations)
 					f.getNode(wrongIndex + 1).registration.Zone = wrongZone
@@ -35,7 +36,8 @@ func TestHostWithOneMislabelledDiskHoldsOneCopy(t *testing.T) {
 						require.Len(t, hosts, 3)
 					}
 					require.Zero(t, f.countCopiedVnodes())
-					require.Contains(t, fmt.Sprint(f.getStatus().Advice), "host-0: the data nodes of one host differ in --zone")
+					require.Contains(t, fmt.Sprint(f.getStatus().Advice),
+						"host-0: the data nodes of one host differ in --zone")
 				})
 			}
 		}
