@@ -124,6 +124,15 @@ func (r *Reconciler) WillNeedSalvage(lineage model.Lineage) bool {
 	return (isUnsearched && r.Store.GetUsage().Blobs > 0) || r.NeedsSalvage()
 }
 
+// getLineageDueTime puts a new lineage before the jobs that commit. While the index names no log nodes, a commit waits
+// for StoreWitness, which needs the saved lineage.
+func (r *Reconciler) getLineageDueTime() time.Time {
+	if r.checkpoint.Lineage > r.GetSavedCheckpoint().Lineage {
+		return dueNow
+	}
+	return dueNever
+}
+
 func (r *Reconciler) getCheckpointDueTime() time.Time {
 	switch saved := r.GetSavedCheckpoint(); {
 	case r.checkpoint.withoutWitness() == saved.withoutWitness():

@@ -22,7 +22,9 @@ type job struct {
 
 // listJobs returns the jobs in the order in which a step runs them.
 func (r *Reconciler) listJobs() []job {
+	saveCheckpoint := func(context.Context) error { return r.SaveCheckpoint() }
 	return []job{
+		{"save the lineage", r.getLineageDueTime, saveCheckpoint},
 		{"report losses", r.getLossDueTime, r.reportLosses},
 		{"apply the deletion log", r.getDeletionLogDueTime, r.applyDeletionLog},
 		{"collect garbage", r.getCollectionDueTime, r.collectGarbage},
@@ -31,7 +33,7 @@ func (r *Reconciler) listJobs() []job {
 		{"erase the retired disk", r.getRetirementDueTime, r.eraseRetiredDisk},
 		{"backfill", r.getBackfillDueTime, r.backfillPartitions},
 		{"confirm partitions", r.getConfirmationDueTime, r.confirmPartitions},
-		{"save the checkpoint", r.getCheckpointDueTime, func(context.Context) error { return r.SaveCheckpoint() }},
+		{"save the checkpoint", r.getCheckpointDueTime, saveCheckpoint},
 	}
 }
 
