@@ -60,7 +60,7 @@ func waitForCopyCount(t *testing.T, cluster *harness.Cluster, expected int, name
 }
 
 // measureDiskUse returns the bytes that the file system has allocated to the data nodes. It leaves out the tail
-// files, which grow up to a fixed size and stay so on a log node.
+// files, which do not shrink on a log node. The tests of package logtail bound their size.
 func measureDiskUse(t *testing.T, cluster *harness.Cluster) (total int64) {
 	for _, name := range cluster.ListNames(harness.RoleData) {
 		require.NoError(t,

@@ -42,6 +42,7 @@ func listPartialFaults() []fault {
 		}},
 		{name: "many-data-nodes-paused", inject: (*run).pauseManyDataNodes, service: serviceWithoutDownloads},
 		{name: "log-quorum-paused", inject: (*run).pauseAllButOneRack, service: serviceNone},
+		{name: "wide-log-quorum-paused", inject: (*run).pauseAllButTwoRacks, service: serviceNone},
 		{name: "member-replacement", inject: (*run).replaceMember, isDestructive: true},
 	}
 }
@@ -138,12 +139,24 @@ func (r *run) pauseManyDataNodes(string) func() {
 
 // pauseAllButOneRack leaves N data nodes that take writes, of one rack if possible, so that no partition has all its
 // owners among them. They are no write quorum of the log nodes, so writes must resume after the repair delay.
-func (r *run) pauseAllButOneRack(string) func() {
+func (r *run) pauseAllButOneRack(string) func() { return r.pauseAllButPreferred(r.drawRack()) }
+
+// pauseAllButTwoRacks leaves N-1 nodes of one rack and one of another, which are no write quorum of nine log nodes.
+func (r *run) pauseAllButTwoRacks(string) func() {
 	rack := r.drawRack()
-	others := slices.DeleteFunc(r.shuffleNodes(harness.RoleData), func(name string) bool {
+	outsiders := slices.DeleteFunc(r.shuffleNodes(harness.RoleData), func(name string) bool {
 		return slices.Contains(rack, name)
 	})
-	names := slices.Concat(rack, others)
+	rack, outsiders = rack[:min(len(rack), replicaCount-1)], outsiders[:min(len(outsiders), 1)]
+	return r.pauseAllButPreferred(slices.Concat(rack, outsiders))
+}
+
+// pauseAllButPreferred leaves N data nodes that take writes, those of preferred first, and waits for service.
+func (r *run) pauseAllButPreferred(preferred []string) func() {
+	others := slices.DeleteFunc(r.shuffleNodes(harness.RoleData), func(name string) bool {
+		return slices.Contains(preferred, name)
+	})
+	names := slices.Concat(preferred, others)
 	for _, node := range r.cluster.GetStatus().DataNodes {
 		if node.IsRetiring || node.State == "retired" {
 			names = slices.DeleteFunc(names, func(name string) bool { return name == node.Name })

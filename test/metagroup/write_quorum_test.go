@@ -58,6 +58,28 @@ func TestReadsContinueWithoutAWriteQuorum(t *testing.T) {
 	harness.WaitUntil(t, func() error { return bucket.DeleteObject(t.Context(), "photo") })
 }
 
+// Nine log nodes in three racks need two nodes outside any one rack.
+func TestThreeNodesInTwoRacksTakeWritesOnlyAfterTheRepairDelay(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 9, RackCount: 3, GatewayCount: 1, PartitionCount: 16,
+		RepairDelay: 30 * time.Second,
+	})
+	waitForLogNodes(t, cluster, 9)
+	bucket := cluster.CreateBucket("photos")
+	bucket.PutRandomObject("photo", 100)
+	require.Equal(t, cluster.GetNode("data-1").Rack, cluster.GetNode("data-4").Rack)
+	cluster.Kill("data-3", "data-5", "data-6", "data-7", "data-8", "data-9")
+	cluster.WaitForState("data-3", "down")
+	err := bucket.DeleteObject(t.Context(), "photo")
+	require.Equal(t, http.StatusServiceUnavailable, harness.GetHTTPStatus(err), "%v", err)
+
+	harness.WaitUntil(t, func() error { return bucket.PutObject(t.Context(), "new", []byte("content")) })
+	bucket.RequireObject("new", []byte("content"))
+	_, err = bucket.Client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &bucket.Name, Key: new("photo")})
+	require.NoError(t, err, "the refused DELETE has no effect")
+}
+
 // The DELETE is applied, but a loss of the metadata disks would take it back. No reader may see it.
 func TestUnstoredDeleteIsNotVisible(t *testing.T) {
 	cluster := startForkCluster(t, 3)

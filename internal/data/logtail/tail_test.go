@@ -221,6 +221,21 @@ func TestFullDiskOverwritesTheOldestFrames(t *testing.T) {
 	require.Less(t, f.appendFrame(1, 102, 100, 100).UncoveredShare, 1.0)
 }
 
+func TestFileGrowsOnlyForUncoveredFramesAndUpToItsLimit(t *testing.T) {
+	const maxSizeBytes, frameCount = 8 * initialPageCount * pageSize, 8 * initialPageCount
+	f := newFixture(t, maxSizeBytes)
+	for index := uint64(1); index <= frameCount; index++ {
+		f.appendFrame(1, index, index-1, pageSize)
+		f.Maintain()
+	}
+	require.EqualValues(t, initialPageCount*pageSize, f.GetStatus().SizeBytes)
+	for index := uint64(1); index <= frameCount; index++ {
+		f.appendFrame(1, frameCount+index, frameCount, pageSize)
+		f.Maintain()
+	}
+	require.EqualValues(t, maxSizeBytes, f.GetStatus().SizeBytes)
+}
+
 func TestFileIsCreatedOnceTheDiskHasRoom(t *testing.T) {
 	f := newFixture(t, MaxSizeBytes)
 	require.NoError(t, f.files.Remove(testPath))
