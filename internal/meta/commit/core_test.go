@@ -186,6 +186,31 @@ func TestEntryIsShownOnlyOnceTheNewSetHasItIfAllFormerNodesAreLost(t *testing.T)
 	w.requireCommit(g, "last")
 }
 
+// One node has a change of the set that was never stored. The other two have continued the log without it.
+func TestSearchAwaitsTheFormerNodesOfAChange(t *testing.T) {
+	w := newWorld(t, 1, 6)
+	w.shown[0].logNodes.Current = w.buildSet(w.tails[:3])
+	g := w.startGroup(w.shown)
+	w.run(time.Second, g)
+	oldLog := g.log
+	w.setTailsDown(true, 1, 2)
+	g.getLeader().appendEntry("", new(w.buildSet(w.tails[3:])))
+	w.run(time.Second, g)
+	w.setTailsDown(false, 1, 2)
+	w.setTailsDown(true, 0)
+	rival := w.startGroup(oldLog)
+	w.run(time.Second, rival)
+	w.requireCommit(rival, "acknowledged")
+
+	w.setTailsDown(true, 1, 2)
+	w.setTailsDown(false, 0)
+	search := w.newSearch()
+	search.Advance()
+	w.run(TickInterval)
+	require.Equal(t, PhaseReading, search.GetPhase())
+	require.Equal(t, []string{"data-2", "data-3"}, search.ListSilentNodes())
+}
+
 // moveLogOffDeadNodes returns a group that has left its first three nodes for the other three. The former nodes were
 // never told of that, and are down.
 func moveLogOffDeadNodes(t *testing.T) (*world, *group) {
