@@ -54,8 +54,9 @@ func TestHistoryUnderDisasters(t *testing.T) {
 		}
 	}
 	r.finishRun()
-	if *powerLossFlag && *faultsFlag == "" {
-		require.Positive(t, r.lostCacheCount, "no power loss has dropped an unsynced write")
+	if *faultsFlag == "" {
+		require.Positive(t, r.checksumCount, "no restore was compared with a lost index")
+		require.Equal(t, *powerLossFlag, r.lostCacheCount > 0, "whether a power loss has dropped an unsynced write")
 	}
 }
 

@@ -47,7 +47,7 @@ type diskCopy []string
 
 func (r *run) copyDirectory(directory string) string {
 	copied := r.t.TempDir()
-	r.runProgram("cp", "-r", directory+"/.", copied)
+	r.runProgram("cp", "-r", "--sparse=always", directory+"/.", copied)
 	return copied
 }
 
@@ -62,7 +62,7 @@ func (r *run) copyDisk(node string) (disk diskCopy) {
 func (r *run) replaceDisk(node string, disk diskCopy) (restart func()) {
 	restart = r.wipeDisk(node)
 	for position, directory := range r.listNodeDirectories(node) {
-		r.runProgram("cp", "-r", disk[position]+"/.", directory)
+		r.runProgram("cp", "-r", "--sparse=never", disk[position]+"/.", directory)
 		r.syncDisk(directory)
 	}
 	return restart
