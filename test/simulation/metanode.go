@@ -38,6 +38,8 @@ type metaNode struct {
 	wasRolledBack bool
 	// isKeptStopped is set for a member of a group that a restore on other hosts replaces.
 	isKeptStopped bool
+	// discardDelay stalls the disk from the next request to discard the state.
+	discardDelay time.Duration
 }
 
 // metaProcess drives the production Raft core and index, as packages consensus and metanode do.

@@ -20,7 +20,7 @@ func (s *simulation) runRestoreOnStalledDisk() {
 		s.startMetaNode(node)
 	}
 	s.runUntil(s.now + restartTime)
-	s.metaNodes[0].running.diskStalledUntil = s.now + restartTime
+	s.metaNodes[0].discardDelay = restartTime
 	s.startRestoreOperator()
 	s.runUntil(s.now + 2*restartTime)
 	s.requireConvergence()
