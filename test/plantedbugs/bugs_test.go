@@ -89,7 +89,7 @@ var bugs = []bug{
 		checkSchedule("removed-voters")},
 	{"entries before the start change no key", "meta/consensus/replica/storage.go",
 		"err := s.recordStoredLog(); err != nil", "err := error(nil); err != nil", checkSchedule("restarted-voters")},
-	{"snapshot changes no key", replicaPath, "changes.RecordGlobalChange(task.Install.Applied.Index)", "",
+	{"snapshot changes no key", replicaPath, "changes.RecordGlobalChange(task.Install.Applied.Index)", "_ = changes",
 		checkSeeds("the probe of")},
 	{"bucket settings change no key", effectPath, "case c.CreateUpload != nil,", "case c.UpdateBucket != nil, c.CreateUpload != nil,",
 		checkSeeds(staleRound)},
