@@ -52,6 +52,12 @@ orders of the nodes, and each must end at or after the last acknowledged entry. 
 a scripted schedule. `resend_before_epoch_start` is the exception in kind: it is caught by a check of the rule itself, and no
 lost entry was looked for.
 
+## Planted bugs
+
+`test/plantedbugs/recovery_log_test.go` has 21: the nine weakened variants of the model and a tenth, six responses that depend on an
+entry above the stored index, three in restores and cached keys, and two in the attempt rule. The rarest variant of the seal is
+`seal_only_next_nodes`, which failed at seed 181. `order_by_index` and `fallback_quorum` failed within 21 seeds, and the others within 10.
+
 ## What it found
 
 | Violation | Cause | Fix |
@@ -61,7 +67,7 @@ lost entry was looked for.
 | A read showed entries that one node held | A cold start took the beginning of the last frame as stored, which is false after a gap | The header states what is stored |
 | A revoked access key was confirmed | The confirmation of a cached key sent the query for routing hints, which an unconfirmed group answers | It sends a query that waits |
 | Raft panicked after a restore | A member was reported as empty while the deletion of its log waited for a slow disk, and that then deleted the new log | It is empty only afterwards |
-| A restored member named an older entry than its answer showed | The change table of a new group did not cover its first state. No answer was wrong | It does now |
+| A restored member named an older entry than its answer showed | The change table of a new group did not cover its first state, whose end a restore may leave unstored | It does now |
 
 The first oracle copied the product's rule that replaced log nodes count, and still caught the second violation, because it had
 seen no append at all. After the fix that rule was deleted from the oracle, which now requires a true write quorum.
