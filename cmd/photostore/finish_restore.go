@@ -82,7 +82,8 @@ func (c *finishRestoreCommand) runSteps(
 ) (err error) {
 	if status.Settings.NeedsSalvage {
 		report.Dropped, err = runDropLost(ctx, client, salvage.DropOptions{
-			IgnoresUnreachableNodes: c.Force, OnVersion: func(version fsck.LostVersion) error {
+			IgnoresUnreachableNodes: c.Force, RequiresReversibility: true,
+			OnVersion: func(version fsck.LostVersion) error {
 				_, err := fmt.Fprintf(listing, "dropped\t%s\n", formatObjectName(version.Bucket, version.Object.Key))
 				return err
 			},

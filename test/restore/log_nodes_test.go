@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/wire"
 	"photostore/test/harness"
 )
 
@@ -81,4 +82,35 @@ func (c *recoverableCluster) requireSalvagedObject(key string, expected []byte) 
 	salvaged := *c.photos
 	salvaged.Name = "salvaged-photos"
 	salvaged.RequireObject(key, expected)
+}
+
+func TestRestoreRefusesALogThatForkedAtAWrongConfirmation(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 6})
+	informed, uninformed := []string{"data-1", "data-2", "data-3"}, []string{"data-4", "data-5", "data-6"}
+	c.WaitUntilSettled()
+	c.Kill(uninformed...)
+	c.photos.PutRandomObject("earlier", 100)
+	c.Pause("meta-1")
+	oldDisk := c.SnapshotDisk("meta-1")
+	c.Resume("meta-1")
+	later := c.photos.PutRandomObject("later", 100)
+	time.Sleep(2 * time.Second) // The data nodes learn of that entry from their heartbeats.
+	c.Terminate(informed...)
+	c.KillAll()
+	c.RollBackDisk("meta-1", oldDisk)
+	c.Start(slices.Concat(uninformed, []string{"meta-1", "gateway-1"})...)
+	c.WaitForReadiness("meta-1")
+	c.Run("member", "confirm")
+	c.WaitUntilRecoverable()
+	// The new branch becomes longer than the lost one.
+	for range 30 {
+		harness.WaitUntil(t, func() error { return c.photos.DeleteObject(t.Context(), "absent") })
+	}
+	c.WipeMetadata()
+	c.Start(informed...)
+	time.Sleep(wire.AnnouncementDelay)
+
+	require.Contains(t, c.TryRun("restore").Stderr, "went on from an older index")
+	c.restoreWithLoss()
+	c.requireSalvagedObject("later", later)
 }

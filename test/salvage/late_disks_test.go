@@ -91,3 +91,20 @@ func TestDiskThatStartsAfterAnAdoptionKeepsItsUploads(t *testing.T) {
 	}
 	require.True(t, slices.Equal(splitContent, joined), "the fragments, in the order of their keys, form the object")
 }
+
+// Salvage exports only what precedes the restore, so the return of the disk would not undo this removal.
+func TestForcedFinishKeepsTheUploadsAfterTheRestore(t *testing.T) {
+	c := startUnreplicatedCluster(t, 2)
+	backup := c.takeBackup()
+	c.WipeMetadata()
+	c.Run("restore", "--accept-loss", "--open", backup)
+	c.WaitForReadiness("gateway-1", "data-1", "data-2")
+	objects := c.photos.PutRandomObjects("photo", 30, 100)
+	c.Kill("data-2")
+	require.Contains(t, c.TryRun("finish-restore", "--force").Stderr, "were written after the restore")
+
+	c.Start("data-2")
+	c.WaitForReadiness("data-2")
+	c.Run("finish-restore")
+	c.photos.RequireObjects(objects)
+}

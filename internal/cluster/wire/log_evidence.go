@@ -12,9 +12,10 @@ var MethodReadLogEvidence = rpc.Method[model.DiskID, LogEvidence]{Name: "disk.lo
 
 // LogEvidence is what a data disk knows of the recovery log, apart from the tail file.
 type LogEvidence struct {
-	// The recovery log of Lineage has stored the entry at Index.
+	// The recovery log of Lineage has stored the entry at Index, and the entry Witness unless that is zero.
 	Lineage model.Lineage  `cbor:"1,keyasint,omitempty"`
 	Index   model.LogIndex `cbor:"2,keyasint,omitempty"`
+	Witness model.EntryID  `cbor:"4,keyasint,omitzero"`
 	// Anchor, unless nil, is the header of an empty frame at the end of the newest segment that the node has heard of.
 	Anchor *recoverylog.FrameHeader `cbor:"3,keyasint,omitempty"`
 }

@@ -36,5 +36,7 @@ func (n *node) handleReadLogEvidence(_ context.Context, disk *model.DiskID) (*wi
 		return nil, err
 	}
 	state := n.meta.GetState()
-	return &wire.LogEvidence{Lineage: state.Lineage, Index: state.Index, Anchor: n.anchor.GetHeader()}, nil
+	return &wire.LogEvidence{
+		Lineage: state.Lineage, Index: state.Index, Witness: state.Witness.GetEntryID(), Anchor: n.anchor.GetHeader(),
+	}, nil
 }

@@ -154,7 +154,7 @@ func (r *rebuild) findEnd(ctx context.Context) error {
 			finder.ListKeys = func() []model.DataKey { return r.reader.Keys }
 			if end, err = search(finder.SealEnd); err == nil {
 				r.refreshDisks(ctx)
-				err = r.reader.CheckEnd(ctx, end)
+				r.witnesses, err = r.reader.CheckEnd(ctx, end)
 			}
 		}
 	}

@@ -99,6 +99,8 @@ type rebuild struct {
 	discovery
 	// end is nil until findEnd has succeeded.
 	end *recoverylog.FrameHeader
+	// witnesses is nil unless the log is sealed.
+	witnesses logchain.Witnesses
 }
 
 func (r *rebuild) useCheckpoint(ctx context.Context, config index.Config, use func(*index.Index, bool) error) error {
@@ -168,6 +170,9 @@ func (r *rebuild) replayLog(ctx context.Context, rebuilt *index.Index) error {
 		return gap
 	}
 	return errors.Join(gap, log.VisitRuns(ctx, func(run logchain.Run) error {
+		if err := r.witnesses.CheckRun(run); err != nil {
+			return err
+		}
 		for entries := range run.SplitEntries(maxReplayBatchBytes) {
 			if err := errors.Join(replica.ReplayEntries(rebuilt, entries), ctx.Err()); err != nil {
 				return err

@@ -22,6 +22,8 @@ type DropOptions struct {
 	IsDryRun bool
 	// IgnoresUnreachableNodes declares the disks of the nodes that do not answer lost.
 	IgnoresUnreachableNodes bool
+	// RequiresReversibility limits that to the versions that a salvage would export if such a disk returned.
+	RequiresReversibility bool
 	// OnVersion receives each version before its removal, so an interrupted run omits none. Its error ends the run.
 	// OnProgress receives the number of checked versions. They are not called concurrently.
 	OnVersion  func(fsck.LostVersion) error
@@ -47,14 +49,23 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 		return nil, err
 	}
 	isRestoring := result.Settings.NeedsSalvage(state.Lineage)
+	restores, _, err := index.Query(ctx, indexquery.Query{Restores: true})
+	if err != nil {
+		return nil, err
+	}
 	report, buckets, lostUploads := &DropReport{}, newBucketCache(index), map[model.UploadID]bool{}
 	err = fsck.WalkLosses(ctx, index, options.OnProgress, func(losses fsck.Losses) error {
+		isReversible := isRestoring && !slices.ContainsFunc(losses.Versions,
+			func(version fsck.LostVersion) bool { return followsRestore(version.Object, restores.Restores.Points) })
+		silence := checkUnansweredNodes(losses.UnansweredNodes, placementMap.GetReplicaCount(), isReversible)
+		switch {
 		// A dry run lists what the replaced disks leave lost, so that the operator can decide on --force.
-		if !options.IgnoresUnreachableNodes && (!options.IsDryRun || len(losses.UnreachableNodes) > 0) {
-			err := checkUnansweredNodes(losses.UnansweredNodes, placementMap.GetReplicaCount(), isRestoring)
-			if err != nil {
-				return err
-			}
+		case silence == nil, options.IsDryRun && len(losses.UnreachableNodes) == 0:
+		case options.RequiresReversibility && !isReversible:
+			return fmt.Errorf("%w that were written after the restore; start them, "+
+				"or run `photostore object drop-lost --force` if those disks are lost", silence)
+		case !options.IgnoresUnreachableNodes:
+			return fmt.Errorf("%w; start them, or give --force if those disks are lost", silence)
 		}
 		var emptyVersions []fsck.LostVersion
 		isKept := func(version fsck.LostVersion) bool {
@@ -117,8 +128,13 @@ func checkUnansweredNodes(nodes []*ring.Node, replicaCount int, isReversible boo
 		}
 	}
 	slices.Sort(causes)
-	return fmt.Errorf("%s do not answer, and may hold the only copies of some objects; "+
-		"start them, or give --force if those disks are lost", strings.Join(causes, " and "))
+	return fmt.Errorf("%s do not answer, and may hold the only copies of some objects", strings.Join(causes, " and "))
+}
+
+// followsRestore reports whether version has a blob of the current lineage, which salvage never exports.
+func followsRestore(version *model.Object, points []indexquery.RestorePoint) bool {
+	return len(points) == 0 || slices.ContainsFunc(version.Blobs,
+		func(blob model.BlobRef) bool { return blob.ID.GetGeneration() > points[len(points)-1].Generation })
 }
 
 func dropVersions(ctx context.Context, buckets *bucketCache, losses fsck.Losses) error {
