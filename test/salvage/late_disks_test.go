@@ -99,12 +99,13 @@ func TestForcedFinishKeepsTheUploadsAfterTheRestore(t *testing.T) {
 	c.WipeMetadata()
 	c.Run("restore", "--accept-loss", "--open", backup)
 	c.WaitForReadiness("gateway-1", "data-1", "data-2")
-	objects := c.photos.PutRandomObjects("photo", 30, 100)
-	c.Kill("data-2")
+	content := c.photos.PutRandomObject("photo", 100)
+	holders := c.locateObject("photo")
+	c.Kill(holders...)
 	require.Contains(t, c.TryRun("finish-restore", "--force").Stderr, "were written after the restore")
 
-	c.Start("data-2")
-	c.WaitForReadiness("data-2")
+	c.Start(holders...)
+	c.WaitForReadiness(holders...)
 	c.Run("finish-restore")
-	c.photos.RequireObjects(objects)
+	c.photos.RequireObject("photo", content)
 }
