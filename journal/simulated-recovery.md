@@ -48,15 +48,16 @@ some wrong rules fail in only 0.06% of schedules that consist of nothing else. `
 the tail files under an abstract Raft, with three groups at once. Its 200 seeds take about 3 s of CPU time, and begin 1,900 epochs.
 
 It does not wait for a second failure to expose the first. After each append it runs the production search against six random
-orders of the nodes, and each must end at or after the last acknowledged entry. With these audits, no weakened variant needed
+orders of the nodes, and each must end at or after the last acknowledged entry. With these audits, only one weakened variant needs
 a scripted schedule. `resend_before_epoch_start` is the exception in kind: it is caught by a check of the rule itself, and no
 lost entry was looked for.
 
 ## Planted bugs
 
 `test/plantedbugs/recovery_log_test.go` has 21: the nine weakened variants of the model and a tenth, six responses that depend on an
-entry above the stored index, three in restores and cached keys, and two in the attempt rule. The rarest variant of the seal is
-`seal_only_next_nodes`, which failed at seed 181. `order_by_index` and `fallback_quorum` failed within 21 seeds, and the others within 10.
+entry above the stored index, three in restores and cached keys, and two in the attempt rule. `order_by_index` and `fallback_quorum`
+failed within 21 seeds, and most others within 10. `seal_only_next_nodes` needed 182. After a later change of the search, 2,000 seeds
+missed it, so it has a scripted schedule.
 
 ## What it found
 

@@ -143,5 +143,6 @@ var bugs = []bug{
 		checkSchedule("forgotten-result")},
 	{"timeout of a sent batch is a refusal", "cluster/metaclient/leader.go", "if a.isRepeated {", "if false {", checkSeeds(wrongRefusal)},
 	{"write ends one acknowledgement early", "gateway/dataclient/write_plan.go",
-		"len(proof.Acks) == len(attempt.calls)", "len(proof.Acks) == len(attempt.calls)-1", checkSeeds("a request without faults")},
+		"len(proof.Acks) == len(attempt.calls)", "len(proof.Acks) == len(attempt.calls)-1",
+		check{[]string{"./test/simulation", "-run", "^TestSchedules$/restarted-voters", "-disaster-seeds", "1"}, "a request without faults"}},
 }

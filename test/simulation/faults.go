@@ -69,8 +69,13 @@ func (s *simulation) drawRate(limit float64) float64 { return max(0, limit*(2*s.
 
 func (s *simulation) stopFaults() {
 	s.lossRate, s.duplicationRate, s.lateRate, s.faultRates = 0, 0, 0, faultRates{}
-	for _, each := range s.hosts {
-		each.clockOffset = 0 // The leader refuses a client whose clock is far ahead.
+	// The leader refuses a client that disagrees with a majority of the members' clocks, so only one stays wrong.
+	hasWrongClock := false
+	for _, node := range s.metaNodes {
+		if hasWrongClock {
+			node.clockOffset = 0
+		}
+		hasWrongClock = hasWrongClock || node.clockOffset != 0
 	}
 	for _, node := range s.dataNodes {
 		if d := node.running; d != nil && (d.store.GetUsage().Failure != nil || d.tail.GetStatus().Failure != nil) {
