@@ -1,0 +1,75 @@
+# Review of the changed recovery tests, and of the commit core
+
+A fault test may only be replaced by one as strict. This is an independent comparison of the tests of the metadata group, the restores, the deletions, the disks,
+the histories and the simulation with those of release 0.4.0. [Another review](fault-test-review.md) covers the gateway, the mirror and the upgrade.
+Each changed test was read beside its predecessor. The deleted tests of salvage were judged by name, and a dozen whose subject still exists were read.
+The new files of the simulation were read only where they restrict its faults.
+
+## Changed tests
+
+| Change | Verdict |
+|---|---|
+| `many-data-nodes-paused` and `many-data-nodes-down` leave one log node in each rack, not three nodes of one rack or any four | **Weaker, by the decision on P6.** `log-quorum-paused` keeps the old workload, and requires service after the repair delay |
+| No test left three nodes in two racks | The design had planned to serve there. Nine log nodes [do not](recovery-log.md#what-cannot-be-fixed), and the changed faults avoided the case. `wide-log-quorum-paused` and `TestThreeNodesInTwoRacks...` now assert the documented behaviour |
+| A restarted group serves reads with two of four data nodes, not with one of three. A restore's `collection on` is tested with other refusals while all data nodes are dead | By the decision on P6 |
+| `test/disks` leaves the tail files out of the disk use | Right, since they do not shrink on a log node, but no test bounded them. `TestFileGrowsOnlyForUncoveredFramesAndUpToItsLimit` does |
+| `TestErasureCheckWaitsForAnUnfinishedPut` waits for the internal upload | As strict. It waits for its own precondition, and no assertion changed |
+| `TestErasureCheckNamesAReplacedDisk...` has a grace period of 2 s | As strict. The wiped disk had the only copy of a segment |
+| The test of a rollback of all members lost its wait of three grace periods, and the check that nothing is collected | **Weaker, and restored.** It passes |
+| `TestWritesAfterRollbackSurvive...` slept for one grace period instead of three | **Restored.** It now kills the data nodes that it paused, which only makes its setup certain |
+| `undo` reports `lost` for `unknown`, and three cases of a removed version went | Stricter: the exit status is checked, and the property tests of package `undo` cover the cases |
+| `TestRecoveryUnderFaults` no longer searches for revived objects | Stricter: the whole history must be a prefix after `finish-restore`, and after two more restores |
+| `test/history` | It gained large objects and the check of a rewind. Its rule for I6 is unchanged |
+| The simulation keeps its model through rollbacks, and checks held requests | Stricter. A seed that loses the group rolls back no data disk, and the other half of the seeds still do |
+| The simulation runs `member confirm` before it requires convergence | By the decision on P6. It does so only if the log nodes that are gone for good leave no quorum |
+| The simulation corrects every clock when the faults end | **Weaker.** A gateway far ahead is now refused by design, but one wrong member of three should still converge. Such a clock is covered only during the faults |
+| Planted bugs follow the source | Each plants the same defect. `seal_only_next_nodes` depended on one seed in about 200, and now has a fixed schedule |
+
+## Deleted tests
+
+Most of the 90 deleted tests of salvage asserted what the copy back chose, and went with it. So did those of `member resolve` and of the members' clock offsets.
+These had a subject that remains:
+
+| Subject | Now |
+|---|---|
+| Every acknowledged upload survives a kill of `finish-restore`, the leader and a data node | Restored for the export, and passes. The manual had gone on claiming it |
+| The last resort after a re-encryption or a copy onto itself, with empty and multipart objects | Restored, and passes. The versions are dropped, and their bytes exported |
+| A second restore of one backup | Restored. The bytes are in `salvaged-salvaged-BUCKET`, which the manual now says |
+| An object that is deleted after the restore is not salvaged | **No longer true,** as the manual says: the export cannot tell it from a dropped one. The test now requires that `check-erased` names the copies |
+| An object that is written after the restore and dropped by force returns with its disk | **No longer true.** `object drop-lost --force` declares the disk lost, and `finish-restore --force` refuses to drop such an object |
+| A delete that is repeated after `open` is neither undone nor reported as erased | Restored, and passes |
+| A node ID that was assigned after a backup of format 3 | Restored on the archived cluster. **It failed:** see below |
+| A disk that left the map before format 4 | A test of the state machine |
+| A learner counts in no majority that confirms a term | Restored, and passes |
+| A reused address counts once in a witness round | Restored. **It failed:** see below |
+| Tags that were added before format 4, an empty multipart object that release 0.3.0 re-encrypted, and a restore that an old release began | No test. They need an old binary or a new archive |
+
+## Faults that the review found
+
+**A restored cluster of format 4 refused every change.** A disk stores a witness only once it has saved the new lineage. That was the last job of the reconciler,
+after the confirmation of partitions. Release 0.4.0 needed no witness for that commit, and this one does, so every disk waited for itself until the format rose.
+The lineage is now saved first. A data node that still runs 0.4.0 has the old order, so upgrade all nodes before the last resort.
+
+**One process counted as two copies of a witness** in format 4, while a replaced node was still up in the map under its successor's address.
+
+**A rollback to after a move off dead nodes went unnoticed.** The log leaves the dead set S1 for S2 without telling it. Later the metadata disks return to a time after
+that move, and only S1 answers. Its newest frame names only S1, so the search ended there, although the index named S2. The manual admitted only a rollback to before the move.
+A cold start now also awaits the set of its index while the end precedes that set. That is the set which it would await one frame later anyway.
+
+**A seal could end before the frame that the search had just read,** if S1 answered it before any node of S2. The new epoch then outranked the later frames.
+The seal now awaits the nodes of the end that was read. What remains is that S1 answers both rounds first, and the manual says so.
+
+**The manual overstated two things.** Former members that are cut off for the repair delay with N data nodes do acknowledge, beside a group that was restored
+with `--former-members-stopped`. And `background repair-delay` and `gc-grace` need a write quorum.
+
+## The other ways past a write quorum
+
+These were checked by reading only.
+
+| Way | Why no acknowledged change is lost |
+|---|---|
+| A replaced tail file, or a node that has left the map | The frames to the former set only tell its remaining nodes of the change. Nothing is shown before a write quorum of the next set has it |
+| A gap | The position still exposes a rollback, and a restore refuses unless it accepts the loss |
+| `AcceptsPending` | Only `collection`, `background`, `open` and `object drop-lost` use it. Data nodes get settings only once they are stored |
+| `IsInternal` | Only the leader's own client uses it. The segmenter waits for the stored index before each release, and the views of data nodes wait for all of theirs |
+| `member confirm` | It records a possible loss unless the term was confirmed. Until the next set is chosen, commits have only witnesses, and the status says that the cluster is not recoverable |
