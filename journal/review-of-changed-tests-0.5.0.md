@@ -22,7 +22,8 @@ The new files of the simulation were read only where they restrict its faults.
 | `test/history` | It gained large objects and the check of a rewind. Its rule for I6 is unchanged |
 | The simulation keeps its model through rollbacks, and checks held requests | Stricter. A seed that loses the group rolls back no data disk, and the other half of the seeds still do |
 | The simulation runs `member confirm` before it requires convergence | By the decision on P6. It does so only if the log nodes that are gone for good leave no quorum |
-| The simulation corrects every clock when the faults end | **Weaker.** A gateway far ahead is now refused by design, but one wrong member of three should still converge. Such a clock is covered only during the faults |
+| The simulation corrected every clock when the faults ended | **Weaker, and corrected.** One member's clock now stays wrong. A majority of wrong clocks refuses clients by design |
+| The simulation's restore may end before its last frame is stored again | It follows the product, whose restored group then stores that frame. The restore must still keep every stored entry |
 | Planted bugs follow the source | Each plants the same defect. `seal_only_next_nodes` depended on one seed in about 200, and now has a fixed schedule |
 
 ## Deleted tests
@@ -42,7 +43,8 @@ These had a subject that remains:
 | A disk that left the map before format 4 | A test of the state machine |
 | A learner counts in no majority that confirms a term | Restored, and passes |
 | A reused address counts once in a witness round | Restored. **It failed:** see below |
-| Tags that were added before format 4, an empty multipart object that release 0.3.0 re-encrypted, and a restore that an old release began | No test. They need an old binary or a new archive |
+| An empty multipart object that release 0.3.0 re-encrypted after the backup | No test, since it needs that binary. In one run with it, `finish-restore` kept the object, but `restore --dry-run` wrongly listed it as without bytes |
+| Tags that were added before format 4, and a restore that an old release began | No test. They need an old binary or a new archive |
 
 ## Faults that the review found
 
