@@ -64,6 +64,7 @@ missed it, so it has a scripted schedule.
 | Violation | Cause | Fix |
 |---|---|---|
 | A restore was refused forever | Two old disks and an empty one elect nobody, and so are never fenced | A group works only if a member can lead. The fault tests found it at the same time |
+| A restore was refused forever, after a second loss | The check of the former members added the voters of the old and of the restored group | It counts each group by itself |
 | A DELETE counted as stored with no copy | Dead or replaced log nodes counted towards the quorum, and all of them were | The entries are stored again on the next log nodes |
 | A read showed entries that one node held | A cold start took the beginning of the last frame as stored, which is false after a gap | The header states what is stored |
 | A revoked access key was confirmed | The confirmation of a cached key sent the query for routing hints, which an unconfirmed group answers | It sends a query that waits |

@@ -141,11 +141,19 @@ func (n *Node) CheckFormerMembers(ctx context.Context, addresses []string, areSt
 
 // CheckFormerReports is the decision of CheckFormerMembers. silent holds the addresses of members that may be running.
 func CheckFormerReports(reports []wire.MemberReport, silent []string, memberCount int) error {
+	// Disks from before and after a restore belong to different groups, and so never vote together.
 	var running []string
 	hasCandidate := false
-	for _, report := range reports {
-		if report.CanVote() {
-			running, hasCandidate = append(running, report.Address), hasCandidate || report.CanLead()
+	for _, member := range reports {
+		var addresses []string
+		canElect := false
+		for _, report := range reports {
+			if report.Group == member.Group && report.CanVote() {
+				addresses, canElect = append(addresses, report.Address), canElect || report.CanLead()
+			}
+		}
+		if len(addresses) > len(running) {
+			running, hasCandidate = addresses, canElect
 		}
 	}
 	switch {

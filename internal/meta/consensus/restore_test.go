@@ -38,3 +38,12 @@ func TestVotersOfTheCandidateCountBeforeTheyApplyTheirPromotion(t *testing.T) {
 	reports[1].ID, reports[2].ID = 4, 5
 	require.Nil(t, FindWorkingGroup(reports))
 }
+
+func TestFormerMembersOfDifferentGroupsFormNoMajority(t *testing.T) {
+	members := []model.Member{{ID: 1}, {ID: 2}, {ID: 3}}
+	reports := []wire.MemberReport{{Group: 1, ID: 1, Members: members}, {Group: 2, ID: 2, Members: members}, {}}
+	require.NoError(t, CheckFormerReports(reports, nil, len(members)))
+	require.ErrorContains(t, CheckFormerReports(reports[:2], []string{"silent"}, len(members)), "do not answer")
+	reports[1].Group = 1
+	require.ErrorContains(t, CheckFormerReports(reports, nil, len(members)), "still form a majority")
+}
