@@ -77,6 +77,11 @@ seen no append at all. After the fix that rule was deleted from the oracle, whic
 A member that returns on a disk from before a restore answers nothing, but does not rejoin the restored group by itself. The
 simulated operator starts it on an empty directory.
 
+Of the seeds 0 to 4,699, with 2,400 restores, seed 3350 still fails. A restore onto four members was followed by the loss of two of
+them, before the new group had stored a frame. The last frame still lists three members, of which the two survivors are a majority,
+so the next restore is refused. Nothing is lost, and the message says to stop them. A fix must probe the members that the survivors
+list, and compare each with its own list. Adding them to the old list would hide a real majority of a shorter one.
+
 ## Wrong guesses
 
 - A third of the first seeds reported an unstored witness. The audits of quorum reads had sent the applied entry as a client's

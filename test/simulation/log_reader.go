@@ -20,6 +20,9 @@ import (
 // depend on the order of the answers. So it reads a copy of the reachable disks from loopback servers, within one
 // step of the simulation.
 
+// maxImageCount is at least the number of data nodes in any scenario.
+const maxImageCount = 12
+
 // diskImage is the part of a data disk that belongs to the recovery log.
 type diskImage struct {
 	frames []recoverylog.Frame
@@ -30,8 +33,8 @@ type diskImage struct {
 type imageServers struct {
 	mutex     sync.Mutex
 	client    *rpc.Client
-	addresses [maxDataNodeCount]string
-	images    [maxDataNodeCount]atomic.Pointer[diskImage]
+	addresses [maxImageCount]string
+	images    [maxImageCount]atomic.Pointer[diskImage]
 }
 
 var getImageServers = sync.OnceValue(func() *imageServers {
