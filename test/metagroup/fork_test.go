@@ -76,17 +76,18 @@ func TestWritesAfterRollbackSurviveReturnOfIntactMember(t *testing.T) {
 	cluster.Pause(rolledBack)
 	oldDisk := cluster.SnapshotDisk(rolledBack)
 
-	clientNames := cluster.ListNames(harness.RoleData, harness.RoleGateway)
-	cluster.Pause(clientNames...)
-	cluster.Kill(firstLeader)
+	// A paused data node would store the frames in its socket when it resumes, and so expose the rollback.
+	dataNames, gatewayNames := cluster.ListNames(harness.RoleData), cluster.ListNames(harness.RoleGateway)
+	cluster.Pause(gatewayNames...)
+	cluster.Kill(append(dataNames, firstLeader)...)
 	cluster.Resume(rolledBack)
 	cluster.WaitForReadiness(followers...)
 	time.Sleep(3 * forkGCGrace)
 	cluster.Kill(followers...)
 	cluster.RollBackDisk(rolledBack, oldDisk)
 
-	cluster.Resume(clientNames...)
-	cluster.Start(firstLeader, rolledBack)
+	cluster.Resume(gatewayNames...)
+	cluster.Start(append(dataNames, firstLeader, rolledBack)...)
 	cluster.WaitForReadiness("gateway-1")
 	require.NoError(t, bucket.PutObject(t.Context(), "probe", []byte("content")))
 	objects := bucket.PutRandomObjects("photo-", 40, 1000)
