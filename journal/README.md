@@ -6,6 +6,25 @@ commit; the [manual](../docs) describes today's. "The main job" is the benchmark
 Source paths are below `internal/`, except those of tests and scripts. A dash under "Gain by itself" means that the decision was
 not made for speed, and one under "Source" that the code no longer exists.
 
+## Recovery, time and zones
+
+| Decision | Verdict | Gain by itself | Source |
+|---|---|---|---|
+| [The recovery log](recovery-log.md) | Committed entries are synced on log nodes before any response depends on them. A cold start seals by epoch. | - | `meta/commit` |
+| [The tail file](tail-file.md) | A ring of checksummed frames, on the hard disk or an SSD. | On an SSD, the median PUT falls from 155 to 100 ms. | `data/logtail` |
+| [Log nodes](log-nodes.md) | The controller chooses and replaces them. | - | `meta/lognodes` |
+| [Segments and checkpoints](segments-and-checkpoints.md) | They are sealed blobs in index tables of their own. | - | `meta/logchain` |
+| [The exact restore](exact-restore.md) | It replays the log, and salvage only exports. This supersedes the copy back. | - | `meta/restore` |
+| [The forward restore](forward-restore.md) | `--until` compares two indexes and commits the differences. | - | `ops/rewind` |
+| [Cluster time](cluster-time.md) | The leader dates each entry. | - | `meta/clustertime` |
+| [Change records](change-records.md) | One function changes every version. Only buckets that need the record pay for it. | The full record costs 15% of the apply path. | `meta/index/apply/mutation.go` |
+| [The attempt rule](attempt-rule.md) | The index refuses a request whose client has retried. Seven older mechanisms of I6 are still needed. | It costs 2.6 µs of CPU for each write. | `meta/index/apply/attempts.go` |
+| [nginx on reused connections](nginx-keepalive.md) | Select a gateway, then upload and confirm on one connection. | With TLS, 4,200 PUTs/s against 200. | `gateway/proxy` |
+| [Failure domains](failure-domains.md) | One path of zone, rack, host and node. | - | `cluster/ring/domain.go` |
+| [Zone-local reads](zone-local-reads.md) | Reads prefer the local zone, and each blob stays in one flash cache. | 0.1% of read bytes cross zones, or 14% with flash. | `gateway/dataclient` |
+| [Keys at a foreign store](mirror-foreign-keys.md) | The mirror tests a store before it trusts it with a form of key. | - | `ops/mirror` |
+| [Simulating the recovery log](simulated-recovery.md) | The simulation runs the production core, and a restore is an ordinary fault. | - | `test/simulation` |
+
 ## Consensus and commits
 
 | Decision | Verdict | Gain by itself | Source | Commit |
@@ -231,6 +250,10 @@ These entries record series of runs and readings of the code.
 - [Release 0.3.0 beside 0.2.0](performance-0.3.0.md)
 - [An independent history check of release 0.4.0](history-check-of-0.4.0.md)
 - [An independent review of the changed tests](review-of-changed-tests.md)
+- [The changed tests of recovery in release 0.5.0](review-of-changed-tests-0.5.0.md)
+- [The changed tests of the gateway, the mirror and the upgrade in release 0.5.0](fault-test-review.md)
+- [The recovery log beside 0.4.0](performance-0.5.0.md)
+- [Checks against Linux, Pebble and etcd raft](checks-against-linux-pebble-and-raft.md)
 
 ## Bugs
 

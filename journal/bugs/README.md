@@ -429,3 +429,12 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Writes failed while the leader was cut off from the data nodes](witness-behind-partial-partition.md)
 - [Writes were acknowledged into an unlinked segment](writes-to-unlinked-segment.md)
 - [A sole member's wrong clock at `init` made lifecycle rules early or late](wrong-clock-at-init.md)
+- [Labels and disk identities](labels-and-disk-identity.md)
+- [check-migration trusted both listings](migration-trusted-listings.md)
+- [The mirror inferred what it could have read or recorded](mirror-inferred-state.md)
+- [The mirror's probes refused long keys and blocked deletes](mirror-probes.md)
+- [A restore ignored `--cluster-id`, and `key import` took a comment for the secret](misread-operator-input.md)
+- [Each reader of an operator's file had its own rules](operator-files.md)
+- [A restore trusted only the tail files](restore-trusted-only-the-tail-files.md)
+- [Documents differed from Amazon S3's in values that clients act on](s3-document-values.md)
+- [What failed only while an upgraded cluster still had format 4](upgrade-in-progress.md)
