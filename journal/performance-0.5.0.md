@@ -18,4 +18,4 @@ They leave 3% at the median, and traces of the disks show where it goes:
 
 About one of the extra writes is probably the data node's own witness, which used to share its write with a round. It cannot simply go, because a restore
 [relies on it](bugs/restore-trusted-only-the-tail-files.md) to notice rolled-back log directories. Writing it only on nodes whose tail is on another device was not tried.
-Each frame also goes to one spare node, as each witness did. Dropping the spare on hard disks was not tried either.
+Each frame also goes to one spare node, as each witness did. Dropping it relieved the disks and [made the slowest PUTs slower](recovery-log.md).
