@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -18,6 +19,7 @@ import (
 
 	"photostore/internal/ops/rewind"
 	"photostore/test/harness"
+	"photostore/test/knownbug"
 )
 
 // markTime returns a flag for a time between the earlier and the later requests.
@@ -257,4 +259,26 @@ func TestRestoreUntilRefusesATimeThatTheArchiveDoesNotReach(t *testing.T) {
 	result := c.TryRun("restore", c.directory, "--recovery-key", c.recoveryKey, markTime())
 	require.Contains(t, result.Stderr, "give an earlier time")
 	c.bucket.RequireObject("photo", content)
+}
+
+// The recovery log has every entry since the end of the archive, but the follower starts a new chain in a new group.
+func TestKnownBugArchiveHasAGapAfterAnExactRestore(t *testing.T) {
+	t.Parallel()
+	c := startArchivedCluster(t, 1)
+	c.WaitUntilRecoverable()
+	c.stopFollower()
+	c.bucket.PutRandomObject("photo", 100)
+	until := markTime()
+	c.WipeMetadata()
+	c.Run("restore")
+	c.startFollower()
+	c.WaitUntilArchived(c.directory)
+
+	var violation error
+	result := c.TryRun("restore", c.directory, "--recovery-key", c.recoveryKey, until, "--dry-run")
+	if result.ExitCode != 0 {
+		require.Contains(t, result.Stderr, "the archived log ends at")
+		violation = errors.New(result.Stderr)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

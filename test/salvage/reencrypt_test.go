@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"photostore/internal/ops/reencrypt"
 	"photostore/test/harness"
 	"photostore/test/history"
+	"photostore/test/knownbug"
 )
 
 func (c *testCluster) runReencryption(arguments ...string) (report reencrypt.Report) {
@@ -96,4 +98,22 @@ func TestReencryptionKeepsTheHistoryLinearizableThroughFaults(t *testing.T) {
 	require.Empty(t, c.runReencryption().Outdated)
 	recording.CheckHistory()
 	c.WaitForCleanFsck("--deep")
+}
+
+func TestKnownBugSalvageExportsAReencryptedUploadTwice(t *testing.T) {
+	c := startUnreplicatedCluster(t, 1)
+	backup := c.takeBackup()
+	c.Run("collection", "off") // The disk keeps the blob that the re-encryption replaces.
+	content := c.photos.PutRandomObject("photo", 100)
+	c.rotateDataKey()
+	require.EqualValues(t, 1, c.runReencryption().Reencrypted.VersionCount)
+	c.runDrill(backup)
+
+	salvaged := c.openBucket("salvaged-photos")
+	salvaged.RequireObject("photo", content)
+	var violation error
+	if keys := listVersionKeys(t, salvaged); len(keys) != 1 {
+		violation = fmt.Errorf("one upload was exported as the versions %q", keys)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -349,6 +349,8 @@ func (t *tail) serveCall(request any) (any, error) {
 	switch request := request.(type) {
 	case *wire.ReadTailRequest:
 		return &wire.TailPage{Frames: t.frames}, nil
+	case *wire.StoreWitnessRequest:
+		return &request.State.Witness, nil
 	case *wire.SealTailRequest:
 		t.promised = max(t.promised, request.Epoch)
 	case *wire.AppendFrameRequest:

@@ -7,6 +7,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
+	"photostore/test/knownbug"
 )
 
 // Members on old disks elect nobody once a client has shown them a later entry, so no leader ever fences them.
@@ -46,4 +47,17 @@ func TestFormerMembersOfDifferentGroupsFormNoMajority(t *testing.T) {
 	require.ErrorContains(t, CheckFormerReports(reports[:2], []string{"silent"}, len(members)), "do not answer")
 	reports[1].Group = 1
 	require.ErrorContains(t, CheckFormerReports(reports, nil, len(members)), "still form a majority")
+}
+
+// The group has grown to four voters since the last frame, which lists three members.
+func TestKnownBugRestoreTakesHalfOfTheVotersForAMajority(t *testing.T) {
+	const frameMemberCount = 3
+	voters := []model.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}
+	reports := []wire.MemberReport{
+		{Group: 1, ID: 1, Address: "meta-1:9000", Members: voters},
+		{Group: 1, ID: 2, Address: "meta-2:9000", Members: voters},
+		{Address: "meta-3:9000"},
+	}
+	require.Nil(t, FindWorkingGroup(reports))
+	knownbug.ExpectFailure(t, CheckFormerReports(reports, nil, frameMemberCount))
 }
