@@ -24,6 +24,7 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [Zone-local reads](zone-local-reads.md) | Reads prefer the local zone, and each blob stays in one flash cache. | 0.1% of read bytes cross zones, or 14% with flash. | `gateway/dataclient` |
 | [Keys at a foreign store](mirror-foreign-keys.md) | The mirror tests a store before it trusts it with a form of key. | - | `ops/mirror` |
 | [Simulating the recovery log](simulated-recovery.md) | The simulation runs the production core, and a restore is an ordinary fault. | - | `test/simulation` |
+| [Restores as faults](restores-as-faults.md) | Real processes lose their metadata disks and unsynced writes under load. | - | `test/faults` |
 
 ## Consensus and commits
 

@@ -13,7 +13,9 @@ import (
 // ReplaceBlobs stores content, which is the body of version, under the current data key, and gives the
 // version those blobs. It fails with model.CodePreconditionFailed if the version has been removed or
 // has other blobs by then. version has a blob.
-func (s *Store) ReplaceBlobs(ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader) error {
+func (s *Store) ReplaceBlobs(
+	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader,
+) error {
 	// The descriptor names the algorithm for salvage. The value of a multipart object may be composite.
 	var expected model.Checksum
 	if len(version.Checksum.Value) > 0 {

@@ -233,9 +233,10 @@ func needsNewBlobs(source *model.Object, attributes model.Attributes) bool {
 }
 
 func (h *Handler) rewriteObject(r *request, put objects.PutRequest, source *model.Object) (*model.Object, error) {
-	result, err := h.index.CommitFor(r.Context(), put.Requester, indexcmd.Command{RewriteObject: &indexcmd.RewriteObject{
+	rewrite := &indexcmd.RewriteObject{
 		Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition, Source: put.Source,
-	}})
+	}
+	result, err := h.index.CommitFor(r.Context(), put.Requester, indexcmd.Command{RewriteObject: rewrite})
 	object := *source
 	object.Attributes, object.Version, object.ModifiedAt = put.Attributes, result.Version, result.ModifiedAt
 	return &object, err
