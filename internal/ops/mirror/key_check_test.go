@@ -159,6 +159,7 @@ func FuzzProbeReachesOnlyItsOwnObjects(f *testing.F) {
 	for _, key := range append(slices.Concat(similarKeys...), "../x", "/../../x", "..", "../", "/", `..\x`, "a/../+") {
 		f.Add(key)
 	}
+	f.Add(strings.Repeat("x", 2000))
 	f.Fuzz(func(t *testing.T, key string) {
 		for _, probe := range listKeyProbes(key) {
 			resolved := path.Join("bucket", strings.ReplaceAll(probe.key, `\`, "/"))

@@ -75,8 +75,8 @@ func listKeyProbes(key string) (probes []keyProbe) {
 	addProbe(len([]rune(key)) != len(key), "/\u00e9/\u00e9", "/e/e")
 	addProbe(!norm.NFC.IsNormalString(key), "/e\u0301/e\u0301", "/\u00e9/\u00e9")
 	addLengthProbe := func(length int, filler string) {
-		suffixLength := length - len(probeName) - 1
-		suffix := strings.Repeat(filler, model.MaxKeySize)[:max(0, suffixLength)]
+		suffixLength := max(0, length-len(probeName)-1)
+		suffix := strings.Repeat(filler, suffixLength)[:suffixLength]
 		addProbe(length > maxPlainLength, suffix+"1", suffix+"2")
 	}
 	if len(key) > maxPlainLength {
