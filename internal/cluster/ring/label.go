@@ -108,7 +108,8 @@ func replaceConfusables(label string) string {
 		return label
 	}
 	var replaced strings.Builder
-	for _, character := range norm.NFKD.String(label) {
+	// Package norm does not normalize what follows an invalid byte.
+	for _, character := range norm.NFKD.String(strings.ToValidUTF8(label, string(utf8.RuneError))) {
 		skeleton := string(character)
 		if character >= utf8.RuneSelf {
 			upper := unicode.ToUpper(character)

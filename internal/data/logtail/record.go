@@ -176,7 +176,7 @@ func (c *content) isComplete(syncedSequence uint64) bool {
 			expected++
 		}
 	}
-	return len(c.live) > 0 && expected == c.state.Sequence+1 && c.state.Sequence >= syncedSequence
+	return c.state.Tail != 0 && len(c.live) > 0 && expected == c.state.Sequence+1 && c.state.Sequence >= syncedSequence
 }
 
 func measureEncoding(value any) (size int) {
