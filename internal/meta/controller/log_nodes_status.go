@@ -65,7 +65,7 @@ func adviseOnLogNodes(status *statusapi.Status) (all []statusapi.Advice) {
 	log := status.LogNodes
 	consequence := fmt.Sprintf("the recovery log tolerates %d more failures instead of %d",
 		min(log.WriteFailuresTolerated, log.RestartFailuresTolerated), log.ExpectedFailuresTolerated)
-	remedy, command := "start them again; retire those that are lost for good", ""
+	remedy, command := "start them again", ""
 	switch {
 	case lacksLogQuorum(status):
 		consequence = "no change can be acknowledged"
