@@ -79,10 +79,17 @@ func measureDiskUse(t *testing.T, cluster *harness.Cluster) (total int64) {
 	return total
 }
 
+// waitForDiskUse leaves out the segments of the recovery log, which a failed log node causes and which stay until the
+// next checkpoint. The clean fsck shows that the index names each of them.
 func waitForDiskUse(t *testing.T, cluster *harness.Cluster, limit int64) {
 	t.Helper()
+	cluster.WaitForCleanFsck()
 	harness.WaitUntil(t, func() error {
-		if used := measureDiskUse(t, cluster); used > limit {
+		used := measureDiskUse(t, cluster)
+		for _, node := range cluster.GetStatus().DataNodes {
+			used -= node.RecoveryBytes
+		}
+		if used > limit {
 			return fmt.Errorf("the data nodes use %d bytes, expected at most %d", used, limit)
 		}
 		return nil
