@@ -75,3 +75,10 @@ These were checked by reading only.
 | `AcceptsPending` | Only `collection`, `background`, `open` and `object drop-lost` use it. Data nodes get settings only once they are stored |
 | `IsInternal` | Only the leader's own client uses it. The segmenter waits for the stored index before each release, and the views of data nodes wait for all of theirs |
 | `member confirm` | It records a possible loss unless the term was confirmed. Until the next set is chosen, commits have only witnesses, and the status says that the cluster is not recoverable |
+
+## The live segments in the tests of collection
+
+`TestWritesThroughCrashesLeaveNoGarbage` failed when a killed log node was declared down, because the leader then stores a segment. With two such nodes and 10,239 PUTs,
+the disks held 5,853,184 bytes after collection, of which 5,449,296 were live segments. `waitForDiskUse` now subtracts those, after a clean `fsck`.
+An independent check found that slightly weaker: it would not notice an indexed segment that is never released, or a very young orphaned one.
+`meta/index/recovery_chain_test.go` and the simulation test the release.

@@ -438,3 +438,4 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A restore trusted only the tail files](restore-trusted-only-the-tail-files.md)
 - [Documents differed from Amazon S3's in values that clients act on](s3-document-values.md)
 - [What failed only while an upgraded cluster still had format 4](upgrade-in-progress.md)
+- [The log nodes were chosen by the reports of former processes](log-nodes-from-former-reports.md)

@@ -89,7 +89,14 @@ func (c *Controller) chooseLogNodes(view View, fleet fleetReport) (_ recoverylog
 	}
 	next, current := lognodes.Choose(candidates, view.Map.GetReplicaCount()), view.Log.Current
 	isChanged := !slices.Equal(next.Nodes, current.Nodes) || next.DomainLevel != current.DomainLevel
-	return next, isChanged && next.IsWriteQuorum(fleet.selectWorkingLogNodes(view.Map, nil))
+	// A node that has restarted may have another file than its former process reported.
+	var restartedIDs []model.NodeID
+	for node := range view.Map.Nodes() {
+		if reporter := fleet.observations[node.ID].incarnation; reporter != 0 && reporter != node.Incarnation {
+			restartedIDs = append(restartedIDs, node.ID)
+		}
+	}
+	return next, isChanged && next.IsWriteQuorum(fleet.selectWorkingLogNodes(view.Map, restartedIDs))
 }
 
 func (c *Controller) describeCandidate(view View, node *ring.Node, fleet fleetReport) (lognodes.Candidate, bool) {

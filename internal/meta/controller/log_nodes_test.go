@@ -89,6 +89,22 @@ func TestLogNodeWithANewFileIsNamedByIt(t *testing.T) {
 	require.EqualValues(t, 99, f.view.Log.Current.Nodes[2].Tail)
 }
 
+// A set that names two lost files of three has no write quorum, so no later set could follow it.
+func TestLogNodesAreNotChosenByTheReportsOfFormerProcesses(t *testing.T) {
+	f := newLoggingFleet(t, 3, 1)
+	f.restartNodes(2, 3)
+	f.getNode(1).report.Tail.ID = 97
+	f.getNode(2).report.Tail, f.getNode(3).report.Tail = &statusapi.Tail{ID: 98}, &statusapi.Tail{ID: 99}
+	f.stopNodes(2, 3)
+	f.applyChange(ring.Change{Register: []ring.Registration{f.getNode(2).registration, f.getNode(3).registration}})
+	f.runFor(500 * time.Millisecond)
+	require.Equal(t, 1, f.logChangeCount)
+
+	f.getNode(2).isStopped, f.getNode(3).isStopped = false, false
+	f.runFor(time.Second)
+	require.Equal(t, 2, f.logChangeCount)
+}
+
 func TestSmallClusterKeepsALogNodeUntilItIsDead(t *testing.T) {
 	f := newLoggingFleet(t, 6, 6)
 	f.stopNodes(1)
