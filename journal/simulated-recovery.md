@@ -88,3 +88,8 @@ list, and compare each with its own list. Adding them to the old list would hide
   witness, and the commit core believes that a witness is stored. An audit must now send what a client can have.
 - Writes need a quorum of log nodes now, and restores take time. So 200 seeds acknowledged 2,900 mutations instead of 4,600, and none
   was backdated. The gateways now send more requests, and some PUTs wait until another has overtaken them.
+
+## Two checks of the former group became one
+
+A change of timing made seed 11 fail like seed 3350: a restore was refused for ever, because two rolled-back members counted as a majority although neither could be elected.
+A voter now counts for a candidate only if its own log is not longer, and the check of the former members uses that same function instead of the last frame's member count.

@@ -48,18 +48,14 @@ func createUnloggedBuckets(t *testing.T, cluster *harness.Cluster, bucketNames .
 	require.NoError(t, err)
 	cluster.Run("member", "verify")
 	createdAt := time.Now().Add(time.Hour).UnixMilli()
-	cluster.Terminate("meta-1", "meta-2")
+	stopAtEqualPositions(t, cluster, "meta-1", "meta-2")
 	for position, name := range []string{"meta-1", "meta-2"} {
 		unlogged := model.Proposal{Index: state.Index, Data: codec.Marshal(indexcmd.Batch{
 			Version: indexcmd.BatchVersion, Cluster: state.Cluster, Lineage: state.Lineage, Session: 1, Sequence: 1,
 			Generation: state.Generation + 1000, KnownIndex: state.Index, Time: createdAt,
 			Commands: []indexcmd.Command{{CreateBucket: &model.Bucket{Name: bucketNames[position]}}},
 		})}
-		stored, err := index.Open(index.Config{
-			Directory: filepath.Join(cluster.Dev.GetNodeDirectory(name), "index"), CacheBytes: 64 << 20,
-			Logger: slog.New(slog.DiscardHandler),
-		})
-		require.NoError(t, err)
+		stored := openStoppedIndex(t, cluster, name)
 		_, err = stored.Apply([]model.Proposal{unlogged}, stored.GetPosition())
 		require.NoError(t, err)
 		require.NoError(t, stored.Sync())
@@ -67,6 +63,36 @@ func createUnloggedBuckets(t *testing.T, cluster *harness.Cluster, bucketNames .
 	}
 	cluster.Start("meta-1", "meta-2")
 	cluster.WaitForReadiness(cluster.ListNames(harness.RoleMeta)...)
+}
+
+func openStoppedIndex(t *testing.T, cluster *harness.Cluster, name string) *index.Index {
+	stored, err := index.Open(index.Config{
+		Directory: filepath.Join(cluster.Dev.GetNodeDirectory(name), "index"), CacheBytes: 64 << 20,
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	return stored
+}
+
+// stopAtEqualPositions stops two members that have applied the same entries. The same unlogged batch would otherwise
+// precede an entry on one and follow it on the other.
+func stopAtEqualPositions(t *testing.T, cluster *harness.Cluster, first, second string) {
+	harness.WaitUntil(t, func() error {
+		cluster.Terminate(first, second)
+		var positions []model.LogIndex
+		for _, name := range []string{first, second} {
+			stored := openStoppedIndex(t, cluster, name)
+			positions = append(positions, stored.GetPosition().Index)
+			require.NoError(t, stored.Close())
+		}
+		if positions[0] == positions[1] {
+			return nil
+		}
+		t.Logf("the members stopped at the log indexes %v", positions)
+		cluster.Start(first, second)
+		cluster.WaitForReadiness(first, second)
+		return errors.New("the members have applied different entries")
+	})
 }
 
 func TestVerifyFailsIfAllIndexesDiffer(t *testing.T) {

@@ -112,7 +112,8 @@ func FindWorkingGroup(reports []wire.MemberReport) (working *wire.MemberReport) 
 		// The candidate's member list decides, since a restarted voter may not have applied its promotion yet.
 		able := slices.DeleteFunc(slices.Clone(reports), func(other wire.MemberReport) bool {
 			other.Members = report.Members
-			return other.Group != report.Group || !other.CanVote()
+			// No voter elects a candidate whose log is behind its own.
+			return other.Group != report.Group || !other.CanVote() || report.LastEntry.IsBefore(other.LastEntry)
 		})
 		if report.CanLead() && (report.IsLeader || (working == nil && 2*len(able) > len(voters))) {
 			working = &report
@@ -143,21 +144,19 @@ func (n *Node) CheckFormerMembers(ctx context.Context, addresses []string, areSt
 func CheckFormerReports(reports []wire.MemberReport, silent []string, memberCount int) error {
 	// Disks from before and after a restore belong to different groups, and so never vote together.
 	var running []string
-	hasCandidate := false
 	for _, member := range reports {
 		var addresses []string
-		canElect := false
 		for _, report := range reports {
 			if report.Group == member.Group && report.CanVote() {
-				addresses, canElect = append(addresses, report.Address), canElect || report.CanLead()
+				addresses = append(addresses, report.Address)
 			}
 		}
 		if len(addresses) > len(running) {
-			running, hasCandidate = addresses, canElect
+			running = addresses
 		}
 	}
 	switch {
-	case 2*len(running) > memberCount && hasCandidate:
+	case FindWorkingGroup(reports) != nil:
 		return errors.New("the former metadata nodes at " + strings.Join(running, ", ") +
 			" still form a majority; use them, or stop them")
 	case 2*(len(running)+len(silent)) > memberCount && len(silent) > 0:

@@ -7,7 +7,6 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
-	"photostore/test/knownbug"
 )
 
 // Members on old disks elect nobody once a client has shown them a later entry, so no leader ever fences them.
@@ -50,7 +49,7 @@ func TestFormerMembersOfDifferentGroupsFormNoMajority(t *testing.T) {
 }
 
 // The group has grown to four voters since the last frame, which lists three members.
-func TestKnownBugRestoreTakesHalfOfTheVotersForAMajority(t *testing.T) {
+func TestHalfOfTheVotersAreNoMajorityForARestore(t *testing.T) {
 	const frameMemberCount = 3
 	voters := []model.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}
 	reports := []wire.MemberReport{
@@ -59,5 +58,16 @@ func TestKnownBugRestoreTakesHalfOfTheVotersForAMajority(t *testing.T) {
 		{Address: "meta-3:9000"},
 	}
 	require.Nil(t, FindWorkingGroup(reports))
-	knownbug.ExpectFailure(t, CheckFormerReports(reports, nil, frameMemberCount))
+	require.NoError(t, CheckFormerReports(reports, nil, frameMemberCount))
+}
+
+// The voter with the longer log has removed the other, which was rolled back to before that.
+func TestVoterWithALongerLogCountsForNoCandidate(t *testing.T) {
+	voters := []model.Member{{ID: 1}, {ID: 2}, {ID: 3}}
+	reports := []wire.MemberReport{
+		{Group: 1, ID: 1, Members: []model.Member{{ID: 1}, {ID: 3}}, LastEntry: model.EntryID{Term: 1, Index: 56}},
+		{Group: 1, ID: 2, Members: voters, LastEntry: model.EntryID{Term: 1, Index: 51}},
+	}
+	require.Nil(t, FindWorkingGroup(reports))
+	require.NoError(t, CheckFormerReports(reports, nil, len(voters)))
 }

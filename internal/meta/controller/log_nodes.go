@@ -52,6 +52,8 @@ type logNodePlan struct {
 	// doubtfulUntil holds the time from which a node that was down or slow is as good as any other.
 	doubtfulUntil map[model.DiskID]time.Duration
 	nextPlanAt    time.Duration
+	// dueSequence is the number of the last heartbeat before a change became due, or zero while none is due.
+	dueSequence uint64
 }
 
 // PlanLogNodes returns the next change of the log nodes, or nil. The caller calls it with each Step.
@@ -68,9 +70,31 @@ func (c *Controller) PlanLogNodes(view View) *indexcmd.SetLogNodes {
 	c.logNodes.nextPlanAt = fleet.leadershipTime + fleet.interval/2
 	next, isDue := c.chooseLogNodes(view, fleet)
 	if !isDue || view.Log.StoredIndex < view.Log.ChangedAt {
+		c.logNodes.dueSequence = 0
 		return nil
 	}
+	if view.Log.ChangedAt != 0 && !c.logNodes.confirmQuorum(next, view.Map, fleet) {
+		return nil
+	}
+	c.logNodes.dueSequence = 0
 	return &indexcmd.SetLogNodes{Nodes: next, Replaces: view.Log.ChangedAt}
+}
+
+// confirmQuorum reports whether a write quorum of next has sent heartbeats since the change became due. An older report
+// may be that of a process which has died, and no set can follow one that cannot store its own admission.
+func (p *logNodePlan) confirmQuorum(next recoverylog.NodeSet, placementMap *ring.Map, fleet fleetReport) bool {
+	if p.dueSequence == 0 {
+		for _, seen := range fleet.observations {
+			p.dueSequence = max(p.dueSequence, seen.sequence)
+		}
+	}
+	var silentIDs []model.NodeID
+	for node := range placementMap.Nodes() {
+		if fleet.observations[node.ID].sequence <= p.dueSequence {
+			silentIDs = append(silentIDs, node.ID)
+		}
+	}
+	return next.IsWriteQuorum(fleet.selectWorkingLogNodes(placementMap, silentIDs))
 }
 
 // chooseLogNodes returns the best set, and whether it differs from the present one and has a write quorum now.
@@ -89,14 +113,7 @@ func (c *Controller) chooseLogNodes(view View, fleet fleetReport) (_ recoverylog
 	}
 	next, current := lognodes.Choose(candidates, view.Map.GetReplicaCount()), view.Log.Current
 	isChanged := !slices.Equal(next.Nodes, current.Nodes) || next.DomainLevel != current.DomainLevel
-	// A node that has restarted may have another file than its former process reported.
-	var restartedIDs []model.NodeID
-	for node := range view.Map.Nodes() {
-		if reporter := fleet.observations[node.ID].incarnation; reporter != 0 && reporter != node.Incarnation {
-			restartedIDs = append(restartedIDs, node.ID)
-		}
-	}
-	return next, isChanged && next.IsWriteQuorum(fleet.selectWorkingLogNodes(view.Map, restartedIDs))
+	return next, isChanged && next.IsWriteQuorum(fleet.selectWorkingLogNodes(view.Map, nil))
 }
 
 func (c *Controller) describeCandidate(view View, node *ring.Node, fleet fleetReport) (lognodes.Candidate, bool) {

@@ -105,6 +105,14 @@ func TestLogNodesAreNotChosenByTheReportsOfFormerProcesses(t *testing.T) {
 	require.Equal(t, 2, f.logChangeCount)
 }
 
+func TestLogNodesAreNotChosenByTheReportsOfDeadProcesses(t *testing.T) {
+	f := newLoggingFleet(t, 4, 1)
+	f.stopNodes(1, 2, 3)
+	f.addNodes(newRackedRegistrations(5, 1)[4:])
+	f.runFor(time.Second)
+	require.Equal(t, 1, f.logChangeCount)
+}
+
 func TestSmallClusterKeepsALogNodeUntilItIsDead(t *testing.T) {
 	f := newLoggingFleet(t, 6, 6)
 	f.stopNodes(1)
