@@ -6,9 +6,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -28,10 +28,16 @@ func GetBinary(t testing.TB) string {
 }
 
 // GetRepositoryRoot returns the directory of go.mod.
-func GetRepositoryRoot() string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..")
-}
+func GetRepositoryRoot() string { return findRepositoryRootOnce() }
+
+// The working directory locates the module, because -trimpath leaves no source path in the binary.
+var findRepositoryRootOnce = sync.OnceValue(func() string {
+	path, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		panic(fmt.Errorf("go env GOMOD: %w", err))
+	}
+	return filepath.Dir(strings.TrimSpace(string(path)))
+})
 
 func hasRaceDetector() bool {
 	info, _ := debug.ReadBuildInfo()
