@@ -2,7 +2,6 @@ package salvage
 
 import (
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -17,7 +16,6 @@ import (
 	"photostore/internal/ops/reencrypt"
 	"photostore/test/harness"
 	"photostore/test/history"
-	"photostore/test/knownbug"
 )
 
 func (c *testCluster) runReencryption(arguments ...string) (report reencrypt.Report) {
@@ -100,20 +98,18 @@ func TestReencryptionKeepsTheHistoryLinearizableThroughFaults(t *testing.T) {
 	c.WaitForCleanFsck("--deep")
 }
 
-func TestKnownBugSalvageExportsAReencryptedUploadTwice(t *testing.T) {
+func TestSalvageExportsAReencryptedUploadOnce(t *testing.T) {
 	c := startUnreplicatedCluster(t, 1)
 	backup := c.takeBackup()
-	c.Run("collection", "off") // The disk keeps the blob that the re-encryption replaces.
+	c.Run("collection", "off") // The disk keeps the blobs that the re-encryptions replace.
 	content := c.photos.PutRandomObject("photo", 100)
-	c.rotateDataKey()
-	require.EqualValues(t, 1, c.runReencryption().Reencrypted.VersionCount)
+	for range 2 {
+		c.rotateDataKey()
+		require.EqualValues(t, 1, c.runReencryption().Reencrypted.VersionCount)
+	}
 	c.runDrill(backup)
 
 	salvaged := c.openBucket("salvaged-photos")
 	salvaged.RequireObject("photo", content)
-	var violation error
-	if keys := listVersionKeys(t, salvaged); len(keys) != 1 {
-		violation = fmt.Errorf("one upload was exported as the versions %q", keys)
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.Len(t, listVersionKeys(t, salvaged), 1)
 }

@@ -17,7 +17,7 @@ const (
 // Descriptor is stored with a sealed blob, and tells salvage which object the blob belongs to when
 // the index does not. It is sealed too, because attributes can be as private as the photo.
 //
-// Releases 0.3.0 and 0.4.0 wrote further fields, whose numbers stay reserved: 9 to 18, 55 to 59 and 171.
+// Releases 0.3.0 and 0.4.0 wrote further fields, whose numbers stay reserved: 9 to 18, 55, 56, 59 and 171.
 type Descriptor struct {
 	// WrittenAt is in microseconds since the Unix epoch, by the gateway's clock.
 	WrittenAt int64         `cbor:"1,keyasint"`
@@ -34,6 +34,11 @@ type Descriptor struct {
 	// Bit n of its CompletedParts, a big-endian integer, is set if the object contains part n.
 	PartNumber     int    `cbor:"7,keyasint,omitempty"`
 	CompletedParts []byte `cbor:"8,keyasint,omitempty"`
+	// ResealedVersion is zero unless the blob re-encrypts that version, which has the time FirstWrittenAt.
+	// ReplacedBlob was the version's first blob, and is zero before release 0.5.0.
+	ResealedVersion model.VersionID `cbor:"57,keyasint,omitempty"`
+	FirstWrittenAt  int64           `cbor:"58,keyasint,omitempty"`
+	ReplacedBlob    model.BlobID    `cbor:"740,keyasint,omitzero"`
 }
 
 // SealDescriptor returns the bytes to store with the blob, under the given bucket name and key.

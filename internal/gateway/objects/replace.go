@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"time"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
 )
 
 // ReplaceBlobs stores content, which is the body of version, under the current data key, and gives the
@@ -36,7 +38,10 @@ func (s *Store) ReplaceBlobs(
 		payload: Payload{
 			Reader: content, Size: version.Size, ChecksumAlgorithm: expected.Algorithm, Verify: verifyHashes,
 		},
-		sealer: sealer{attributes: version.Attributes, original: version},
+		sealer: sealer{attributes: version.Attributes, original: version, common: seal.Descriptor{
+			ResealedVersion: version.Version, FirstWrittenAt: time.UnixMilli(version.ModifiedAt).UnixMicro(),
+			ReplacedBlob: version.Blobs[0].ID,
+		}},
 	}
 	_, err := upload.storeAndCommit(ctx,
 		func(_ PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {

@@ -29,8 +29,10 @@ type upload struct {
 	summary *model.Object
 	// position is empty for an object. For a fragment it says where the bytes belong.
 	position string
-	// writtenAt is seal.Descriptor.WrittenAt, or zero for format 1.
+	// writtenAt is the time of the client's request in microseconds, or zero for format 1.
 	writtenAt int64
+	// duplicates have the same content under other data keys (reencryptions.go).
+	duplicates []*upload
 }
 
 func (u *upload) getSize() (size int64) {
@@ -88,13 +90,15 @@ func listLostUploads(pieces []*piece, lineage model.Lineage) []*upload {
 	}
 	uploads := slices.Concat(slices.DeleteFunc(groups,
 		func(group []*upload) bool { return !slices.ContainsFunc(group, isLost) })...)
+	uploads = mergeReencryptions(uploads)
 	slices.SortStableFunc(uploads, func(a, b *upload) int { return cmp.Compare(a.writtenAt, b.writtenAt) })
 	return uploads
 }
 
 func newObject(last *seal.Descriptor, pieces []*piece) *upload {
 	return &upload{
-		id: fmt.Sprintf("%016x", last.Transfer), pieces: pieces, summary: last.Summary, writtenAt: last.WrittenAt,
+		id: fmt.Sprintf("%016x", last.Transfer), pieces: pieces, summary: last.Summary,
+		writtenAt: cmp.Or(last.FirstWrittenAt, last.WrittenAt),
 	}
 }
 

@@ -189,8 +189,9 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 			exportedIDs[destination] = collectUploadIDs(versions)
 		}
 		isWritten := false
-		if !exportedIDs[destination][found.id] {
-			err := s.writeUpload(ctx, found, destinationBucket, destinationKey)
+		copies := append([]*upload{found}, found.duplicates...)
+		if !slices.ContainsFunc(copies, func(u *upload) bool { return exportedIDs[destination][u.id] }) {
+			err := s.writeAnyUpload(ctx, copies, destinationBucket, destinationKey)
 			if isWritten = err == nil && s.WriteVersion != nil; !isWritten {
 				s.recordFailure(bucket, key, err)
 			}
@@ -200,7 +201,8 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	return nil
 }
 
-func (s *salvager) writeUpload(ctx context.Context, found *upload, bucketName, key string) error {
+// writeAnyUpload exports the first of copies that can be read.
+func (s *salvager) writeAnyUpload(ctx context.Context, copies []*upload, bucketName, key string) error {
 	if s.WriteVersion == nil {
 		return nil
 	}
@@ -208,8 +210,14 @@ func (s *salvager) writeUpload(ctx context.Context, found *upload, bucketName, k
 	if err != nil {
 		return err
 	}
-	content := &contentReader{ctx: ctx, salvager: s, pieces: found.pieces}
-	return s.WriteVersion(ctx, bucket, found.buildVersion(key), content)
+	for _, found := range copies {
+		content := &contentReader{ctx: ctx, salvager: s, pieces: found.pieces}
+		err = s.WriteVersion(ctx, bucket, found.buildVersion(key), content)
+		if err == nil || model.CodeOf(err) == model.CodeOutcomeUnknown {
+			break
+		}
+	}
+	return err
 }
 
 // recordFailure counts an unsalvaged upload. cause is nil if no attempt was made.
