@@ -16,6 +16,7 @@ import (
 	"photostore/internal/meta/archive"
 	"photostore/internal/meta/index"
 	"photostore/internal/ops/fsck"
+	"photostore/internal/ops/salvage"
 )
 
 // lossReport says which versions of a restored index have lost their bytes.
@@ -28,12 +29,19 @@ type lossReport struct {
 
 // printLosses lists the versions of restored without bytes on output.
 func printLosses(ctx context.Context, restored fsck.Index, output *os.File) (report lossReport, err error) {
+	isDropped, err := salvage.NewDropPredicate(ctx, restored)
+	if err != nil {
+		return report, err
+	}
 	printProgress := newProgressPrinter()
 	err = fsck.WalkLosses(ctx, restored, func(versionCount int64) {
 		report.VersionCount = versionCount
 		printProgress("looked for the bytes of %d versions", versionCount)
 	}, func(losses fsck.Losses) error {
 		for _, version := range losses.Versions {
+			if !isDropped(version.Object) {
+				continue
+			}
 			report.LostCount++
 			fmt.Fprintf(output, "no bytes: %s, version %s\n",
 				formatObjectName(version.Bucket, version.Object.Key), version.VersionID)

@@ -18,4 +18,4 @@ During a restore, an empty multipart version from before format 4 loses its miss
 
 ## Test
 
-`TestRestoreKeepsAnEmptyMultipartObjectThatAnOldReleaseReencrypted` in `test/upgrade`.
+`TestDryRunAndRestoreKeepAReencryptedEmptyMultipartObject` in `test/formats`, on disks that release 0.3.0 wrote. The dry run listed the object again once its own copy of the rule had been deleted with the copy back. It now shares the rule with `finish-restore`.

@@ -57,6 +57,14 @@ func checkArchive(t *testing.T, path string) {
 // startArchivedCluster runs the archive's directories with a new gateway. An archive of format 1
 // gets a new cluster secret.
 func startArchivedCluster(t *testing.T, path string) *harness.Cluster {
+	cluster := extractCluster(t, path)
+	cluster.StartAll()
+	cluster.WaitForReadiness(cluster.ListNames(harness.RoleMeta, harness.RoleData)...)
+	cluster.WaitUntilSettled()
+	return cluster
+}
+
+func extractCluster(t *testing.T, path string) *harness.Cluster {
 	cluster := createCluster(t)
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
@@ -73,9 +81,6 @@ func startArchivedCluster(t *testing.T, path string) *harness.Cluster {
 	if content := readFormat2Content(t, cluster); content != nil {
 		require.NoError(t, os.WriteFile(cluster.Dev.GetSecretPath(), content.ClusterSecret, 0o600))
 	}
-	cluster.StartAll()
-	cluster.WaitForReadiness(cluster.ListNames(harness.RoleMeta, harness.RoleData)...)
-	cluster.WaitUntilSettled()
 	return cluster
 }
 

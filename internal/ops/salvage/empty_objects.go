@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/ops/fsck"
 )
@@ -13,6 +14,20 @@ import (
 // absence of that blob after a restore therefore does not show that the version was deleted.
 func mayHaveReleasedCompletion(version *model.Object, settings *model.Settings) bool {
 	return version.Size == 0 && version.PartCount > 0 && settings.HasUntrackedDescriptor(version)
+}
+
+// NewDropPredicate returns a function that reports whether DropLostObjects removes a version without bytes after
+// a restore of restored.
+func NewDropPredicate(ctx context.Context, restored fsck.Index) (func(*model.Object) bool, error) {
+	results, state, err := restored.QueryAll(ctx, []indexquery.Query{{Settings: true}})
+	if err != nil {
+		return nil, err
+	}
+	settings := *results[0].Settings
+	if state.Format < model.Format4 {
+		settings.Format4Generation = state.Generation + 1 // The restore raises the format first.
+	}
+	return func(version *model.Object) bool { return !mayHaveReleasedCompletion(version, &settings) }, nil
 }
 
 // unlinkCompletions repeats that re-encryption, which leaves each of versions without a blob.
