@@ -156,12 +156,12 @@ func syncNodeKeys(ctx context.Context, client *metaclient.Client, node *ring.Nod
 	for index, wrapper := range wrappers {
 		if !slices.Contains(response.Wrappers, wrapper.ID) {
 			return fmt.Errorf("the process does not have secret %d of the secret file; copy the file to its host, "+
-				"and restart it", index+1)
+				"and try again after 3 s", index+1)
 		}
 	}
 	if len(response.Locked) > 0 {
 		return fmt.Errorf("the disk holds the data keys %v only under another secret, and the index lacks them; "+
-			"append that secret to the node's secret file, and restart it", response.Locked)
+			"append that secret to the node's secret file", response.Locked)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"math"
 	"os"
 	"os/user"
@@ -19,16 +20,12 @@ import (
 
 // secretFlags authenticate to a cluster.
 type secretFlags struct {
-	SecretFile string    `required:"" env:"PHOTOSTORE_SECRET_FILE" type:"existingfile" placeholder:"FILE" help:"File that holds the cluster secret."`
+	SecretFile string    `required:"" env:"PHOTOSTORE_SECRET_FILE" type:"existingfile" placeholder:"FILE" help:"File that holds the cluster secret, or a read-only credential."`
 	ClusterID  clusterID `name:"cluster-id" env:"PHOTOSTORE_CLUSTER_ID" placeholder:"ID" help:"Refuse any other cluster, even if it has the same secret. Both init and status print the ID."`
 }
 
 func (f *secretFlags) loadCredentials() (*rpc.Credentials, error) {
-	credentials, err := rpc.LoadCredentials(f.SecretFile)
-	if err != nil {
-		return nil, err
-	}
-	return credentials.ForCluster(model.ClusterID(f.ClusterID)), nil
+	return f.loadWatchedCredentials(slog.Default())
 }
 
 // clusterID is a flag value of 16 hexadecimal digits. An empty value is zero, which allows any cluster.

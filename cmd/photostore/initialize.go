@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
@@ -75,30 +74,4 @@ export AWS_ACCESS_KEY_ID=%s
 export AWS_SECRET_ACCESS_KEY=%s
 `, len(c.Meta), nextStep, cluster.FormatHex(), key.ID, key.Secret)
 	return nil
-}
-
-type secretCommand struct {
-	File string `arg:"" optional:"" type:"path" help:"New file, which only its owner can read. Without it, the secret is printed."`
-	outputFlags
-}
-
-func (c *secretCommand) Run() error {
-	secret := rpc.GenerateSecret()
-	if c.File == "" {
-		if c.JSON {
-			return printJSON(map[string]string{"secret": secret})
-		}
-		_, err := fmt.Println(secret)
-		return err
-	}
-	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return fmt.Errorf("%w; give the path of a new file in an existing directory", err)
-	}
-	_, err = fmt.Fprintln(file, secret)
-	err = errors.Join(err, file.Sync(), file.Close())
-	if err != nil || !c.JSON {
-		return err
-	}
-	return printJSON(map[string]string{"file": c.File})
 }

@@ -22,7 +22,7 @@ type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
 	Dev     devCommand     `cmd:"" help:"Run a local cluster of separate processes."`
-	Secret  secretCommand  `cmd:"" help:"Generate a cluster secret."`
+	Secret  secretCommand  `cmd:"" help:"Generate a cluster secret, or derive a read-only credential from one."`
 	Meta    metaCommand    `cmd:"" help:"Run a metadata node."`
 	Init    initCommand    `cmd:"" help:"Create a cluster on running, empty metadata nodes, and print its first access key."`
 	Data    dataCommand    `cmd:"" help:"Run a data node."`

@@ -57,9 +57,12 @@ func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(node
 	}
 	node.name = cmp.Or(f.Name, node.hostName+"-"+nameSuffix)
 	node.logger = f.newLogger(node.name)
-	node.credentials, err = secret.loadCredentials()
+	node.credentials, err = secret.loadWatchedCredentials(node.logger)
 	if err != nil {
 		return err
+	}
+	if node.credentials.IsReadOnly() {
+		return fmt.Errorf("%s holds a read-only credential, and a node needs the cluster secret", secret.SecretFile)
 	}
 	node.telemetry, err = telemetry.Start(f.MonitorListen, f.Pprof)
 	if err != nil {

@@ -85,7 +85,7 @@ func TestGatewayServesNewConnectionsDuringItsDrainDelay(t *testing.T) {
 	}
 }
 
-func TestClusterSecretRotatesUnderLoad(t *testing.T) {
+func TestClusterSecretRotatesByRestartsUnderLoad(t *testing.T) {
 	t.Parallel()
 	cluster, load := startBalancedLoad(t)
 	content, err := os.ReadFile(cluster.Dev.GetSecretPath())

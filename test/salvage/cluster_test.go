@@ -104,9 +104,28 @@ func (c *testCluster) runSalvage(expectedExitCode int, arguments ...string) (rep
 	return report
 }
 
-// restartWithSecrets replaces the secret file, and restarts the given nodes together.
+// startClusterWithSecretFiles gives each node a secret file of its own, as on separate hosts.
+func startClusterWithSecretFiles(t *testing.T) *testCluster {
+	c := startCluster(t, 3)
+	for _, name := range c.listAllNames() {
+		c.SetArguments(name, "--secret-file", c.Dev.GetSecretPath()+"."+name)
+	}
+	c.restartWithSecrets(c.listAllNames(), c.readSecret())
+	return c
+}
+
+// writeSecrets replaces the secret files of the admin commands and of the given nodes.
+func (c *testCluster) writeSecrets(names []string, secrets ...string) {
+	content := []byte(strings.Join(secrets, "\n"))
+	require.NoError(c.t, os.WriteFile(c.Dev.GetSecretPath(), content, 0o600))
+	for _, name := range names {
+		require.NoError(c.t, os.WriteFile(c.Dev.GetSecretPath()+"."+name, content, 0o600))
+	}
+}
+
+// restartWithSecrets restarts the given nodes together, after writeSecrets.
 func (c *testCluster) restartWithSecrets(names []string, secrets ...string) {
-	require.NoError(c.t, os.WriteFile(c.Dev.GetSecretPath(), []byte(strings.Join(secrets, "\n")), 0o600))
+	c.writeSecrets(names, secrets...)
 	c.Kill(names...)
 	c.Start(names...)
 	c.WaitForReadiness(names...)

@@ -91,7 +91,7 @@ func TestRestoreImportsTheKeysThatAreNewerThanTheBackup(t *testing.T) {
 }
 
 func TestSecretRotationRewrapsEveryDisk(t *testing.T) {
-	c := startCluster(t, 3)
+	c := startClusterWithSecretFiles(t)
 	objects, oldSecret, newSecret := c.putUnderTwoKeys(), c.readSecret(), rpc.GenerateSecret()
 	c.restartWithSecrets([]string{"meta-1", "gateway-1", "data-1", "data-2"}, oldSecret, newSecret)
 	require.Contains(t, c.TryRun("data-key", "sync").Stdout, `"data-3": the process does not have secret 2`)
@@ -101,7 +101,7 @@ func TestSecretRotationRewrapsEveryDisk(t *testing.T) {
 
 	// The index is lost before any process has presented the new secret, and the old one is lost too.
 	c.KillAll()
-	require.NoError(t, os.WriteFile(c.Dev.GetSecretPath(), []byte(newSecret), 0o600))
+	c.writeSecrets(c.listAllNames(), newSecret)
 	dataNodes := c.ListNames(harness.RoleData)
 	c.Start(append(dataNodes, "gateway-1")...)
 	c.adoptDisks(dataNodes...)
@@ -112,13 +112,13 @@ func TestSecretRotationRewrapsEveryDisk(t *testing.T) {
 
 // Nothing forces `data-key sync`. One disk that started with both secrets is enough for all others.
 func TestSecretRotationWithoutSyncLosesNoKey(t *testing.T) {
-	c := startCluster(t, 3)
+	c := startClusterWithSecretFiles(t)
 	objects, oldSecret, newSecret := c.putUnderTwoKeys(), c.readSecret(), rpc.GenerateSecret()
 	c.restartWithSecrets([]string{"data-1"}, oldSecret, newSecret)
 
 	c.KillAll()
 	c.Wipe("meta-1")
-	require.NoError(t, os.WriteFile(c.Dev.GetSecretPath(), []byte(newSecret), 0o600))
+	c.writeSecrets(c.listAllNames(), newSecret)
 	dataNodes := c.ListNames(harness.RoleData)
 	c.Start(append(dataNodes, "gateway-1")...)
 	c.adoptDisks(dataNodes...)
@@ -140,13 +140,13 @@ func TestLostSecretIsReplacedFromTheIndex(t *testing.T) {
 }
 
 func TestKeysUnderAMissingSecretStayUntilItReturns(t *testing.T) {
-	c := startCluster(t, 3)
+	c := startClusterWithSecretFiles(t)
 	backup := c.takeBackup()
 	c.rotateDataKey() // The backup holds the first data key.
 	objects, oldSecret, newSecret := c.putUnderTwoKeys(), c.readSecret(), rpc.GenerateSecret()
 	c.KillAll()
 	c.Wipe("meta-1")
-	require.NoError(t, os.WriteFile(c.Dev.GetSecretPath(), []byte(newSecret), 0o600))
+	c.writeSecrets(c.listAllNames(), newSecret)
 	c.Start(append(c.ListNames(harness.RoleData), "gateway-1")...)
 	c.restoreBackup(backup)
 	require.Contains(t, c.TryRun("data-key", "sync").Stdout, "only under another secret")

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -43,6 +42,7 @@ var (
 
 	errSilentPeer     = fmt.Errorf("the peer sent nothing for %s", maxSilentTicks*watchdogInterval)
 	errUnacknowledged = fmt.Errorf("TCP had %d retransmission timeouts in a row", maxRetransmissionTimeouts)
+	errRevokedSecret  = errors.New("the peer's secret was removed from the secret file")
 	errIdleConnection = errors.New("the connection was idle")
 )
 
@@ -122,7 +122,8 @@ func (c *clientConnection) run(credentials *Credentials) {
 
 func (c *clientConnection) moveFrames(connection net.Conn, credentials *Credentials) {
 	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
-	if _, err := c.stream.Handshake(connection, tls.Client, credentials.clientConfig); err != nil {
+	disconnect := func() { c.close(errRevokedSecret) }
+	if _, err := credentials.identity.Load().authenticate(c.ctx, c.stream, connection, false, disconnect); err != nil {
 		c.close(explainHandshakeError(err))
 		return
 	}

@@ -1,37 +1,35 @@
 package rpc
 
 import (
-	"crypto/ed25519"
-	"crypto/hkdf"
-	"crypto/rand"
-	"crypto/sha256"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
 	"errors"
 	"fmt"
-	"math/big"
+	"net"
+	"slices"
 	"strings"
-	"time"
+	"sync/atomic"
 
 	"photostore/internal/base/textfile"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc/stream"
 )
 
-const (
-	certificateName = "cluster.photostore.invalid"
-	// minSecretLength guards against a short password, which could be guessed offline from the
-	// public key that every handshake shows.
-	minSecretLength = 24
-)
-
-// Credentials authenticate both ends of a connection as holders of the cluster secret.
+// Credentials authenticate both ends of a connection as holders of the cluster secret, or a client as the holder of a
+// read-only credential.
 type Credentials struct {
-	clientConfig, serverConfig *tls.Config
-	secrets                    []string
+	// identity is shared with the results of ForCluster, and replaced by Update.
+	identity *atomic.Pointer[identity]
 	// cluster is zero unless ForCluster has set it.
 	cluster model.ClusterID
+}
+
+// identity is the immutable result of one version of the secret file.
+type identity struct {
+	clientConfig, serverConfig *tls.Config
+	// secrets has at least one element, and the first identifies this process.
+	secrets []*secret
 }
 
 // ForCluster returns credentials for only one of the clusters that may share the secret. Zero allows any.
@@ -51,10 +49,23 @@ func (c *Credentials) CheckCluster(cluster model.ClusterID) error {
 }
 
 // GetSecrets returns the trusted secrets, under which data disks wrap the data keys.
-func (c *Credentials) GetSecrets() []string { return c.secrets }
+func (c *Credentials) GetSecrets() (texts []string) {
+	for _, secret := range c.identity.Load().secrets {
+		texts = append(texts, secret.text)
+	}
+	return texts
+}
 
-// GenerateSecret returns a random cluster secret.
-func GenerateSecret() string { return rand.Text() + rand.Text() }
+// IsReadOnly reports whether servers answer only the calls that a Method.RestrictReadOnly accepts.
+func (c *Credentials) IsReadOnly() bool { return c.identity.Load().secrets[0].isReadOnly() }
+
+// DeriveReadOnly returns one read-only credential for each secret.
+func (c *Credentials) DeriveReadOnly() (texts []string) {
+	for _, secret := range c.identity.Load().secrets {
+		texts = append(texts, secret.formatReadOnly())
+	}
+	return texts
+}
 
 // LoadCredentials reads a cluster secret file. See NewCredentials for its format.
 func LoadCredentials(path string) (*Credentials, error) {
@@ -69,54 +80,97 @@ func LoadCredentials(path string) (*Credentials, error) {
 	return credentials, nil
 }
 
-// validateSecret refuses a title or a comment in another syntax, which anyone could guess. No error shows the secret.
-func validateSecret(secret string) error {
-	if strings.ContainsFunc(secret, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return errors.New("a secret is printable ASCII without spaces, and a comment is a line that starts with #")
+// NewCredentials derives credentials from text, which has one secret or one read-only credential on each line. The
+// first identifies this process and all are trusted, so a secret can be rotated without an outage.
+// A line that starts with # is a comment.
+func NewCredentials(text string) (*Credentials, error) {
+	secrets, err := parseSecrets(text)
+	if err != nil {
+		return nil, err
 	}
-	if len(secret) < minSecretLength {
-		return fmt.Errorf("a secret has %d characters, and the minimum is %d", len(secret), minSecretLength)
-	}
-	return nil
+	credentials := &Credentials{identity: &atomic.Pointer[identity]{}}
+	credentials.identity.Store(newIdentity(secrets))
+	return credentials, nil
 }
 
-// NewCredentials derives credentials from secrets, which has one secret on each line. The first
-// identifies this process and all are trusted, so a secret can be rotated by rolling restarts.
-// A line that starts with # is a comment.
-func NewCredentials(secrets string) (*Credentials, error) {
-	trusted := x509.NewCertPool()
-	var certificates []tls.Certificate
-	var trustedSecrets []string
-	for _, value := range textfile.ListValues(secrets) {
-		secret := value.Text
-		if err := validateSecret(secret); err != nil {
-			return nil, fmt.Errorf("line %d: %w", value.LineNumber, err)
-		}
-		certificate, err := deriveCertificate(secret)
-		if err != nil {
-			return nil, fmt.Errorf("derive a certificate: %w", err)
-		}
-		certificates = append(certificates, certificate)
-		trustedSecrets = append(trustedSecrets, secret)
-		trusted.AddCert(certificate.Leaf)
+// Update replaces the secrets with those of text, and closes the connections that a removed one has authenticated.
+// It refuses a text without any of the present secrets, which would isolate the process. Calls must not overlap.
+func (c *Credentials) Update(text string) (isChanged bool, err error) {
+	secrets, err := parseSecrets(text)
+	if err != nil {
+		return false, err
 	}
-	if len(certificates) == 0 {
-		return nil, errors.New("there is no secret: every line is empty or a comment, which starts with #")
+	former := c.identity.Load().secrets
+	removed := slices.Clone(former)
+	for index, parsed := range secrets {
+		if position := slices.IndexFunc(removed, func(s *secret) bool { return s.text == parsed.text }); position >= 0 {
+			secrets[index] = removed[position]
+			removed = slices.Delete(removed, position, position+1)
+		}
 	}
+	if len(removed) == len(former) {
+		return false, errors.New("the file has none of the secrets that are in use; keep one until every process " +
+			"has the new one")
+	}
+	if slices.Equal(secrets, former) {
+		return false, nil
+	}
+	c.identity.Store(newIdentity(secrets))
+	for _, secret := range removed {
+		secret.revoke()
+	}
+	return true, nil
+}
+
+func newIdentity(secrets []*secret) *identity {
 	clientConfig := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  stream.ListProtocolNames(model.NewestFormat, model.OldestServedFormat),
-		Certificates:                certificates[:1],
+		Certificates:                []tls.Certificate{secrets[0].getOwnCertificate()},
 		ServerName:                  certificateName,
-		RootCAs:                     trusted,
-		ClientCAs:                   trusted,
+		RootCAs:                     x509.NewCertPool(),
+		ClientCAs:                   x509.NewCertPool(),
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}
+	for _, secret := range secrets {
+		clientConfig.RootCAs.AddCert(secret.node.Leaf)
+		clientConfig.ClientCAs.AddCert(secret.node.Leaf)
+		clientConfig.ClientCAs.AddCert(secret.reader.Leaf)
+	}
 	serverConfig := clientConfig.Clone()
 	serverConfig.NextProtos = stream.ListProtocolNames(model.NewestFormat, model.Format1) // To explain the refusal.
-	return &Credentials{clientConfig: clientConfig, serverConfig: serverConfig, secrets: trustedSecrets}, nil
+	return &identity{clientConfig: clientConfig, serverConfig: serverConfig, secrets: secrets}
+}
+
+// peer is what a handshake has proved about the other end.
+type peer struct {
+	format     model.Format
+	isReadOnly bool
+}
+
+// authenticate runs the handshake of connection. It calls disconnect if the peer's secret is removed before ctx ends.
+func (i *identity) authenticate(
+	ctx context.Context, frames *stream.Stream, connection net.Conn, isServer bool, disconnect func(),
+) (peer, error) {
+	startTLS, config := tls.Client, i.clientConfig
+	if isServer {
+		startTLS, config = tls.Server, i.serverConfig
+	}
+	format, err := frames.Handshake(connection, startTLS, config)
+	if err != nil {
+		return peer{}, err
+	}
+	certificate := frames.GetPeerCertificate()
+	for _, secret := range i.secrets {
+		if isReadOnly := certificate.Equal(secret.reader.Leaf); isReadOnly || certificate.Equal(secret.node.Leaf) {
+			stopWatching := context.AfterFunc(secret.validity, disconnect)
+			context.AfterFunc(ctx, func() { stopWatching() })
+			return peer{format: format, isReadOnly: isReadOnly}, nil
+		}
+	}
+	return peer{}, errors.New("the peer's certificate belongs to no secret")
 }
 
 // explainHandshakeError names the likely cause of a failed handshake with a server.
@@ -126,29 +180,4 @@ func explainHandshakeError(err error) error {
 		return fmt.Errorf("the peer runs a release that cannot run beside this one; see docs/deploy.md: %w", err)
 	}
 	return fmt.Errorf("TLS handshake (do both ends have the same cluster secret?): %w", err)
-}
-
-// deriveCertificate returns the same self-signed certificate in every process that has secret.
-// It is valid at all times, so that a wrong clock cannot isolate a node.
-func deriveCertificate(secret string) (tls.Certificate, error) {
-	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, "photostore transport key 1", ed25519.SeedSize)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	key := ed25519.NewKeyFromSeed(seed)
-	template := &x509.Certificate{
-		SerialNumber: big.NewInt(1),
-		Subject:      pkix.Name{CommonName: certificateName},
-		DNSNames:     []string{certificateName},
-		NotBefore:    time.Unix(0, 0),
-		NotAfter:     time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
-		KeyUsage:     x509.KeyUsageDigitalSignature,
-		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	leaf, err := x509.ParseCertificate(encoded)
-	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf}, err
 }

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"sync/atomic"
+
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc/stream"
 )
@@ -10,10 +12,11 @@ const LaneRouteCheck = laneRouteCheck
 
 // LimitToFormat makes credentials negotiate as the release of format does.
 func (c *Credentials) LimitToFormat(format model.Format) *Credentials {
-	limited := *c
-	limited.clientConfig, limited.serverConfig = c.clientConfig.Clone(), c.serverConfig.Clone()
-	limited.clientConfig.NextProtos = stream.ListProtocolNames(format, model.Format1)
-	limited.serverConfig.NextProtos = limited.clientConfig.NextProtos
+	limited, own := *c, newIdentity(c.identity.Load().secrets)
+	own.clientConfig.NextProtos = stream.ListProtocolNames(format, model.Format1)
+	own.serverConfig.NextProtos = own.clientConfig.NextProtos
+	limited.identity = &atomic.Pointer[identity]{}
+	limited.identity.Store(own)
 	return &limited
 }
 

@@ -52,14 +52,14 @@ func (s *Server) GetLastOutdatedCall() OutdatedCall {
 // checkPeerFormat records a call from an outdated process, and refuses it if RequireFormat or
 // RestrictOutdatedCalls says so.
 func (c *serverConnection) checkPeerFormat(method []byte) error {
-	if c.peerFormat == model.NewestFormat {
+	if c.peer.format == model.NewestFormat {
 		return nil
 	}
 	c.server.lastOutdatedCall.Store(&OutdatedCall{Time: time.Now(), Peer: c.transport.RemoteAddr()})
-	if required := c.server.getRequiredFormat(); c.peerFormat < required {
+	if required := c.server.getRequiredFormat(); c.peer.format < required {
 		return model.Errorf(model.CodeUnavailable,
 			"the cluster has format %d and this process implements format %d"+upgradeAdvice,
-			required, c.peerFormat)
+			required, c.peer.format)
 	}
 	if check := c.server.outdatedCallChecks[string(method)]; check != nil {
 		return check()
@@ -71,10 +71,10 @@ func (c *serverConnection) checkPeerFormat(method []byte) error {
 func (c *serverConnection) refuseRetiredRelease() error {
 	refusal := model.Errorf(model.CodeUnavailable,
 		"this process implements format %d, and %s serves only formats %d to %d"+upgradeAdvice,
-		c.peerFormat, c.transport.LocalAddr(), model.OldestServedFormat, model.NewestFormat)
+		c.peer.format, c.transport.LocalAddr(), model.OldestServedFormat, model.NewestFormat)
 	c.server.retiredReleaseLog.Do(func() {
 		c.server.logger.Warn("refused a process whose release cannot run beside this one",
-			"peer", c.transport.RemoteAddr(), "format", c.peerFormat)
+			"peer", c.transport.RemoteAddr(), "format", c.peer.format)
 	})
-	return errors.Join(refusal, c.stream.RefuseCalls(c.peerFormat, refusal))
+	return errors.Join(refusal, c.stream.RefuseCalls(c.peer.format, refusal))
 }

@@ -37,6 +37,9 @@ type Method[Request, Response any] struct {
 	// Name has at most 255 bytes.
 	Name string
 	Lane Lane
+	// RestrictReadOnly reports whether a client with a read-only credential may send the request, and removes from it
+	// whatever the server would believe. Without this function, such a client may not call the method.
+	RestrictReadOnly func(*Request) bool
 
 	payloadTag *PayloadTag
 	operator   string
@@ -168,6 +171,7 @@ func (m Method[Request, Response]) HandleInline(
 	if server.handlers[m.Name] != nil {
 		panic(fmt.Sprintf("rpc: method %q is registered twice", m.Name))
 	}
+	server.allowsReadOnly[m.Name] = m.RestrictReadOnly != nil
 	server.handlers[m.Name] = func(frame stream.IncomingFrame, connection *serverConnection) {
 		call := &struct {
 			serverCall
@@ -180,6 +184,11 @@ func (m Method[Request, Response]) HandleInline(
 		if err := stream.DecodeMessage(frame.Message, &call.request); err != nil {
 			frame.Payload.Release()
 			responder.Respond(nil, nil, model.Errorf(model.CodeInvalidRequest, "malformed %s request: %v", m.Name, err))
+			return
+		}
+		if connection.peer.isReadOnly && !m.RestrictReadOnly(&call.request) {
+			frame.Payload.Release()
+			responder.Respond(nil, nil, newReadOnlyError(m.Name))
 			return
 		}
 		serve(&call.request, frame.Payload, responder)

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	methodPing  = Method[Empty, Empty]{Name: "rpc.ping", Lane: laneRouteCheck}
+	methodPing  = Method[Empty, Empty]{Name: "rpc.ping", Lane: laneRouteCheck, RestrictReadOnly: AllowAny[Empty]}
 	methodRelay = Method[relay.Request, relay.RawMessage]{Name: "rpc.relay"}
 
 	// ErrRerouted is the cause of a call that was pending when its peer was found to be reachable only

@@ -41,6 +41,8 @@ type Server struct {
 	goroutines  sync.WaitGroup
 	isDraining  atomic.Bool
 	sendBudget  stream.SendBudget
+	// allowsReadOnly has the methods with a Method.RestrictReadOnly.
+	allowsReadOnly map[string]bool
 	// receiveBudget is nil without SetReceiveBudget.
 	receiveBudget *semaphore.Weighted
 
@@ -69,6 +71,7 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 		getRequiredFormat: func() model.Format { return model.OldestServedFormat },
 		onRefusal:         func(string, error) {},
 
+		allowsReadOnly:     map[string]bool{},
 		outdatedCallChecks: map[string]func() error{},
 		retiredReleaseLog:  rate.Sometimes{Interval: time.Minute},
 	}

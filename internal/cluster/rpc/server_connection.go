@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"sync/atomic"
@@ -30,8 +29,8 @@ type serverConnection struct {
 	stream         *stream.Stream
 	calls          callTable
 	activeRequests atomic.Int32
-	// peerFormat is set by the handshake.
-	peerFormat model.Format
+	// peer is set by the handshake.
+	peer peer
 
 	// Only the watchdog uses these.
 	receivedBytesAtTick uint64
@@ -58,8 +57,8 @@ func (c *serverConnection) run() {
 	defer c.calls.cancelAll()
 	timeout := time.AfterFunc(handshakeTimeout, c.cancel)
 	var err error
-	c.peerFormat, err = c.stream.Handshake(c.transport, tls.Server, c.server.credentials.serverConfig)
-	if err == nil && c.peerFormat < model.OldestServedFormat {
+	c.peer, err = c.server.credentials.identity.Load().authenticate(c.ctx, c.stream, c.transport, true, c.cancel)
+	if err == nil && c.peer.format < model.OldestServedFormat {
 		err = c.refuseRetiredRelease()
 	}
 	timeout.Stop()
@@ -99,6 +98,8 @@ func (c *serverConnection) dispatchRequest(frame stream.IncomingFrame) {
 	case serve == nil:
 		refusal = model.Errorf(model.CodeUnavailable,
 			"%s "+unknownMethodText+" %q", c.transport.LocalAddr(), frame.Method)
+	case c.peer.isReadOnly && !c.server.allowsReadOnly[string(frame.Method)]:
+		refusal = newReadOnlyError(string(frame.Method))
 	case c.server.isDraining.Load():
 		refusal = model.Errorf(model.CodeUnavailable, "%s is shutting down", c.transport.LocalAddr())
 	case activeRequests > maxActiveRequests:

@@ -27,7 +27,8 @@ func sendPingHeader(t *testing.T, payloadSize uint32) *serverConnection {
 
 	header := [22]byte{0: 1, 1: byte(len(methodPing.Name)), 9: 1} // A request with call ID 1.
 	binary.BigEndian.PutUint32(header[14:], payloadSize)
-	_, err = tls.Client(clientEnd, credentials.clientConfig).Write(slices.Concat(header[:], []byte(methodPing.Name)))
+	config := credentials.identity.Load().clientConfig
+	_, err = tls.Client(clientEnd, config).Write(slices.Concat(header[:], []byte(methodPing.Name)))
 	require.NoError(t, err)
 	synctest.Wait()
 	return connection

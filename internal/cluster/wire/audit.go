@@ -13,7 +13,7 @@ const MaxAuditCount = 10_000
 var (
 	// MethodCheckCopies reports the state of the node's copies of some blobs.
 	MethodCheckCopies = rpc.Method[CheckCopiesRequest, CheckCopiesResponse]{
-		Name: "audit.check", Lane: rpc.LaneBackground,
+		Name: "audit.check", Lane: rpc.LaneBackground, RestrictReadOnly: restrictCheck,
 	}
 	// MethodListCopies lists what the node stores in a range of partitions, whether it should or not.
 	MethodListCopies = rpc.Method[ListCopiesRequest, ListCopiesResponse]{Name: "audit.list", Lane: rpc.LaneBackground}

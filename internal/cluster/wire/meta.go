@@ -13,7 +13,9 @@ import (
 // The methods through which clients use the index.
 var (
 	// MethodRead is answered by any member, after a ReadIndex round that began after it arrived.
-	MethodRead = rpc.Method[ReadRequest, ReadResponse]{Name: "index.read"}
+	MethodRead = rpc.Method[ReadRequest, ReadResponse]{
+		Name: "index.read", RestrictReadOnly: restrictRead,
+	}
 	// MethodQuorumRead is answered by any voter at once. Its answers need a quorumread.Round's confirmation.
 	MethodQuorumRead = rpc.Method[quorumread.Request, quorumread.Response]{Name: "index.quorum"}
 	// MethodCommit is answered by the leader, after the batch has been applied and stored (invariant I8).

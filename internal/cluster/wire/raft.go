@@ -17,7 +17,9 @@ var (
 	// MethodRaftStep carries one Raft message and has no response.
 	MethodRaftStep = rpc.Method[RaftMessage, rpc.Empty]{Name: "raft.step", Lane: rpc.LaneControl}
 	// MethodRaftProbe exchanges reports.
-	MethodRaftProbe = rpc.Method[MemberReport, MemberReport]{Name: "raft.probe", Lane: rpc.LaneControl}
+	MethodRaftProbe = rpc.Method[MemberReport, MemberReport]{
+		Name: "raft.probe", Lane: rpc.LaneControl, RestrictReadOnly: restrictProbe,
+	}
 	// MethodRaftWatch returns after about a second. A follower uses it to notice a reset connection.
 	MethodRaftWatch = rpc.Method[rpc.Empty, rpc.Empty]{Name: "raft.watch", Lane: rpc.LaneControl}
 	// MethodOpenCheckpoint creates a checkpoint of the index, or renews an earlier one.
@@ -37,7 +39,9 @@ var (
 // The methods that administer the metadata group. The leader answers those up to MethodRequestChecksum.
 var (
 	// MethodListMembers returns the leader's view of the group.
-	MethodListMembers = rpc.Method[rpc.Empty, []MemberStatus]{Name: "raft.member.list"}
+	MethodListMembers = rpc.Method[rpc.Empty, []MemberStatus]{
+		Name: "raft.member.list", RestrictReadOnly: rpc.AllowAny[rpc.Empty],
+	}
 	// MethodAddMember takes the address of an empty metadata node, and returns it as a learner.
 	MethodAddMember = rpc.Method[string, model.Member]{Name: "raft.member.add"}
 	// MethodRemoveMember takes the name of a member.

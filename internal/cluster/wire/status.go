@@ -10,7 +10,9 @@ import (
 // The methods that the controller answers on the metadata leader.
 var (
 	// MethodGetStatus reports the state of the cluster.
-	MethodGetStatus = rpc.Method[rpc.Empty, statusapi.Status]{Name: "cluster.status"}
+	MethodGetStatus = rpc.Method[rpc.Empty, statusapi.Status]{
+		Name: "cluster.status", RestrictReadOnly: rpc.AllowAny[rpc.Empty],
+	}
 	// MethodPreviewChange reports what a change would move, and changes nothing.
 	MethodPreviewChange = rpc.Method[ring.Change, statusapi.Preview]{Name: "cluster.preview"}
 	// MethodAssessStop reports whether the data nodes may be stopped together, and changes nothing.

@@ -31,9 +31,11 @@ const (
 
 // keySynchronizer keeps the same data keys on the disk and in the index, by adding to both.
 type keySynchronizer struct {
-	store    *keystore.Store
-	wrappers []seal.Wrapper
-	index    keyring.Index
+	store *keystore.Store
+	index keyring.Index
+	// secrets are those of store, and getSecrets returns those of the secret file.
+	secrets    []string
+	getSecrets func() []string
 	// checkDisk returns an error unless the disk has joined a cluster.
 	checkDisk func() error
 	// getDiskFailure returns nil if the disk may be written.
@@ -58,6 +60,10 @@ func (k *keySynchronizer) run(ctx context.Context) {
 	var verifiedAt time.Time
 	errorLog := rate.Sometimes{Interval: errorLogInterval}
 	wait.Repeat(ctx, keyPollInterval, func() {
+		if secrets := k.getSecrets(); !slices.Equal(secrets, k.secrets) {
+			k.secrets, verifiedAt = secrets, time.Time{}
+			k.store.SetWrappers(seal.NewWrappers(secrets))
+		}
 		state := k.index.GetState()
 		version := keyVersion{state.Lineage, state.DataKeyCount, k.isRetired()}
 		isCurrent := version == synchronized && time.Since(verifiedAt) < keyVerifyInterval
@@ -90,7 +96,7 @@ func (k *keySynchronizer) synchronizeKeys(ctx context.Context) (*wire.SyncDataKe
 	}
 	// A full or failed disk can store no key, and must still offer those that it has.
 	inventory, saveErr := k.saveKeys(added)
-	response := &wire.SyncDataKeysResponse{Locked: inventory.Locked}
+	response := &wire.SyncDataKeysResponse{Locked: inventory.Locked, Wrappers: inventory.Wrappers}
 	for _, key := range inventory.Keys {
 		response.Keys = append(response.Keys, key.ID)
 		if _, isIndexed := slices.BinarySearchFunc(indexed.DataKeys, key, model.CompareDataKeys); isIndexed {
@@ -105,9 +111,6 @@ func (k *keySynchronizer) synchronizeKeys(ctx context.Context) (*wire.SyncDataKe
 		k.logger.Error("the index lacks data keys that this disk holds under another cluster secret; add that "+
 			"secret to the secret file",
 			"keys", inventory.Locked)
-	}
-	for _, wrapper := range k.wrappers {
-		response.Wrappers = append(response.Wrappers, wrapper.ID)
 	}
 	return response, saveErr
 }
@@ -163,9 +166,10 @@ func (k *keySynchronizer) storeKeyFor(ctx context.Context, descriptor []byte) er
 
 // openDataKeys rewraps the disk's keys under the current secrets, before the node serves anything.
 func (n *node) openDataKeys(config *Config) {
-	wrappers := seal.NewWrappers(config.Credentials.GetSecrets())
+	secrets := config.Credentials.GetSecrets()
 	n.keys = &keySynchronizer{
-		store: keystore.New(config.FS, config.Directory, wrappers), wrappers: wrappers, index: n.meta, logger: n.logger,
+		store:   keystore.New(config.FS, config.Directory, seal.NewWrappers(secrets)),
+		secrets: secrets, getSecrets: config.Credentials.GetSecrets, index: n.meta, logger: n.logger,
 		failDisk: n.store.FailDisk, isRetired: func() bool { return n.reconciler.IsRetired() },
 		checkDisk: func() error {
 			if n.store.GetIdentity().ClusterID == 0 {

@@ -8,8 +8,8 @@
 //   - A file under another secret is removed only after its key counts as stored. A file that this
 //     process cannot open therefore stays until the index has supplied the same key.
 //
-// For example, a node restarts with the secrets (old, new): it opens K-old and writes K-new. When it
-// restarts with (new), it opens K-new and removes K-old. A disk that missed the first step cannot open
+// For example, a node loads the secrets (old, new): it opens K-old and writes K-new. When it
+// loads (new), it opens K-new and removes K-old. A disk that missed the first step cannot open
 // K-old; it gets K from the index, writes K-new, and only then removes K-old.
 package keystore
 
@@ -62,9 +62,9 @@ func parseFileName(name string) (file keyFile, isKeyFile bool) {
 type Store struct {
 	fs        vfs.FS
 	directory string
-	wrappers  map[seal.WrapperID]seal.Wrapper
-	// fileMutex serializes the access to the files.
+	// fileMutex serializes the access to the files, and guards wrappers.
 	fileMutex sync.Mutex
+	wrappers  map[seal.WrapperID]seal.Wrapper
 	// syncError is a failed sync of the directory. A retry that succeeds would prove nothing (invariant I9).
 	syncError error
 	// stored has the IDs of the keys that are durable under every secret.
@@ -73,11 +73,20 @@ type Store struct {
 
 // New returns the store in directory. It holds no key until Save has been called.
 func New(fs vfs.FS, directory string, wrappers []seal.Wrapper) *Store {
-	store := &Store{fs: fs, directory: directory, wrappers: map[seal.WrapperID]seal.Wrapper{}}
-	for _, wrapper := range wrappers {
-		store.wrappers[wrapper.ID] = wrapper
-	}
+	store := &Store{fs: fs, directory: directory}
+	store.SetWrappers(wrappers)
 	return store
+}
+
+// SetWrappers replaces the secrets. No key counts as stored until the next Save.
+func (s *Store) SetWrappers(wrappers []seal.Wrapper) {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	s.stored.Clear()
+	s.wrappers = map[seal.WrapperID]seal.Wrapper{}
+	for _, wrapper := range wrappers {
+		s.wrappers[wrapper.ID] = wrapper
+	}
 }
 
 // HasKey reports whether the key is durable under every secret. It does not wait for the disk.
@@ -92,6 +101,8 @@ type Inventory struct {
 	Keys []model.DataKey
 	// Locked are the keys whose files are all damaged or under other secrets.
 	Locked []model.DataKeyID
+	// Wrappers identify the secrets of this process, in ascending order.
+	Wrappers []seal.WrapperID
 }
 
 // Save stores the given keys, and those that the directory already holds, under every secret. It
@@ -109,7 +120,7 @@ func (s *Store) Save(added []model.DataKey) (Inventory, error) {
 		}
 		keys[key.ID] = key
 	}
-	inventory := buildInventory(keys, isIntact)
+	inventory := s.buildInventory(keys, isIntact)
 	if err := s.writeFiles(inventory.Keys, isIntact); err != nil {
 		return inventory, fmt.Errorf("store the data keys in %s: %w", s.directory, err)
 	}
@@ -121,11 +132,14 @@ func (s *Store) ReadInventory() (Inventory, error) {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	keys, isIntact, err := s.readFiles()
-	return buildInventory(keys, isIntact), err
+	return s.buildInventory(keys, isIntact), err
 }
 
-func buildInventory(keys map[model.DataKeyID]model.DataKey, isIntact map[keyFile]bool) Inventory {
-	inventory := Inventory{Keys: slices.SortedFunc(maps.Values(keys), model.CompareDataKeys)}
+func (s *Store) buildInventory(keys map[model.DataKeyID]model.DataKey, isIntact map[keyFile]bool) Inventory {
+	inventory := Inventory{
+		Keys:     slices.SortedFunc(maps.Values(keys), model.CompareDataKeys),
+		Wrappers: slices.Sorted(maps.Keys(s.wrappers)),
+	}
 	for file := range isIntact {
 		if _, isOpen := keys[file.key]; !isOpen && !slices.Contains(inventory.Locked, file.key) {
 			inventory.Locked = append(inventory.Locked, file.key)

@@ -51,7 +51,8 @@ func TestKeyUnderAnUnknownSecretIsKeptUntilItIsSupplied(t *testing.T) {
 	store := openStore(disk, "new")
 	inventory, err := store.Save(keys[:1])
 	require.NoError(t, err)
-	require.Equal(t, Inventory{Keys: keys[:1], Locked: []model.DataKeyID{keys[1].ID}}, inventory)
+	require.Equal(t, keys[:1], inventory.Keys)
+	require.Equal(t, []model.DataKeyID{keys[1].ID}, inventory.Locked)
 	require.False(t, store.HasKey(keys[1].ID))
 	requireKeys(t, openStore(disk, "new", "old"), keys)
 }

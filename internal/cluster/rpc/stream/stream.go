@@ -4,6 +4,7 @@ package stream
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"sync"
@@ -66,6 +67,11 @@ func (s *Stream) Handshake(
 	}
 	s.reader.source, s.reader.bypassSource = s.tls, payloadReader{&s.socket}
 	return parseProtocolName(s.tls.ConnectionState().NegotiatedProtocol), nil
+}
+
+// GetPeerCertificate returns the certificate that Handshake has verified.
+func (s *Stream) GetPeerCertificate() *x509.Certificate {
+	return s.tls.ConnectionState().PeerCertificates[0]
 }
 
 // CountReceivedBytes returns the bytes that have been read from the connection.
