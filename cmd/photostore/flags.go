@@ -20,7 +20,7 @@ import (
 
 // secretFlags authenticate to a cluster.
 type secretFlags struct {
-	SecretFile string    `required:"" env:"PHOTOSTORE_SECRET_FILE" type:"existingfile" placeholder:"FILE" help:"File that holds the cluster secret, or a read-only credential."`
+	SecretFile string    `required:"" env:"PHOTOSTORE_SECRET_FILE" type:"path" placeholder:"FILE" help:"File that holds the cluster secret, or a read-only credential."`
 	ClusterID  clusterID `name:"cluster-id" env:"PHOTOSTORE_CLUSTER_ID" placeholder:"ID" help:"Refuse any other cluster, even if it has the same secret. Both init and status print the ID."`
 }
 
