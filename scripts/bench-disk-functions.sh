@@ -2,6 +2,8 @@
 # Functions that measure any S3 store on emulated hard disks. Source this file after bench-functions.sh.
 # bench-hard-disks.sh lists the environment variables.
 
+source "$(dirname "${BASH_SOURCE[0]}")/bench-disk-scenarios.sh"
+
 disk_count=${DISK_COUNT:-6}
 disk_size_mib=${DISK_SIZE_MIB:-8192}
 disks_directory=$directory/disks
@@ -28,7 +30,7 @@ mount_disks() {
   mount_devices "$disks_directory" --size-mib "$disk_size_mib" ${TRACES:+--trace-directory "$TRACES"} "${disk_flags[@]}"
 }
 
-# mount_ssds mounts an SSD for each disk, with room for its share of FLASH_PERCENT and for LOG_SIZE_MIB.
+# mount_ssds mounts an SSD for each disk, with room for its cache and for LOG_SIZE_MIB.
 mount_ssds() {
   mount_devices "$ssds_directory" --profile ssd \
     --size-mib $(($(compute_flash_bytes) * 5 / 4 / 2 ** 20 + ${LOG_SIZE_MIB:-0} + 400))
@@ -42,13 +44,10 @@ unmount_disks() {
   done
 }
 
-# compute_flash_bytes prints FLASH_PERCENT of one disk's share of three replicas of the preloaded photos.
+# compute_flash_bytes prints FLASH_BYTES, or FLASH_PERCENT of one disk's share of the preloaded replicas.
 compute_flash_bytes() {
-  # Each size becomes a minimum, a maximum and the deviation of a lognormal distribution.
-  tr , '\n' <<<"$sizes" | sed -E 's/:.*//; s/B//g; /~/!s/$/~0/; s/^([^-]*)~/\1-\1~/; s/[-~]/ /g' |
-    numfmt --from=auto --field=1-2 | awk -v copies=$((photo_count * 3)) -v disk_count="$disk_count" \
-    -v percent="${FLASH_PERCENT:-0}" '{ bytes += ($1 + $2) / 2 * exp($3 * $3 / 2) }
-      END { printf "%.0f\n", bytes * copies / disk_count * percent / 100 }'
+  echo "${FLASH_BYTES:-$(awk -v bytes=$(($(compute_photo_bytes "$sizes") * photo_count * 3 / disk_count)) \
+    -v percent="${FLASH_PERCENT:-0}" 'BEGIN { printf "%.0f", bytes * percent / 100 }')}"
 }
 
 # set_slowdown FACTOR [DISK_NUMBER] multiplies the service times of one disk or of all. 0 removes the delay.
@@ -89,7 +88,7 @@ measure_photo_feed() {
   eval "${EVENT:-}" >&2 &
   job_pids+=($!)
   TZ=UTC run_generator "${objects[@]}" --skip-preload --mix get:60,put:8,delete:1 --keys newest:2,library:1 \
-    --warmup 2s --step-duration 5s --duration 20s --json "$@" >"$report"
+    --warmup 2s --step-duration 5s --duration 20s --json "${scenario_flags[@]}" "$@" >"$report"
   stop_jobs
   eval "${AFTERWARDS:-}"
   set_slowdown 0
