@@ -47,18 +47,27 @@ type PutBlobRequest struct {
 	Descriptor []byte
 	// IsPreferredReader means that readers will ask this node first, so the blob belongs in its flash cache.
 	IsPreferredReader bool
+	// MayUseUploadLog lets the node acknowledge the blob from its SSD, which no other replica shares. It needs
+	// model.Format5.
+	MayUseUploadLog bool
 }
 
 // putVersion2Marker replaces the bucket's length in a request with a descriptor. It exceeds the
 // size of any request, so a data node that does not know it refuses the request.
 const putVersion2Marker = 0xff02
 
-// preferredReaderMarker precedes the other variable parts if IsPreferredReader is set.
-const preferredReaderMarker = "\xff\x03"
+// These precede the other variable parts, in this order, if MayUseUploadLog and IsPreferredReader are set.
+const (
+	uploadLogMarker       = "\xff\x04"
+	preferredReaderMarker = "\xff\x03"
+)
 
 // AppendBinary implements encoding.BinaryAppender.
 func (r *PutBlobRequest) AppendBinary(data []byte) ([]byte, error) {
 	data = appendBlobHeader(data, r.DiskID, r.ID, r.CRC)
+	if r.MayUseUploadLog {
+		data = append(data, uploadLogMarker...)
+	}
 	if r.IsPreferredReader {
 		data = append(data, preferredReaderMarker...)
 	}
@@ -76,8 +85,10 @@ func (r *PutBlobRequest) UnmarshalBinary(data []byte) error {
 		return describeSizeError(r, data)
 	}
 	r.DiskID, r.ID, r.CRC = parseBlobHeader(data)
-	rest, hasMarker := bytes.CutPrefix(data[blobHeaderSize:], []byte(preferredReaderMarker))
-	if r.IsPreferredReader = hasMarker; len(rest) < 2 {
+	rest := data[blobHeaderSize:]
+	rest, r.MayUseUploadLog = bytes.CutPrefix(rest, []byte(uploadLogMarker))
+	rest, r.IsPreferredReader = bytes.CutPrefix(rest, []byte(preferredReaderMarker))
+	if len(rest) < 2 {
 		return describeSizeError(r, data)
 	}
 	if len(rest) >= 6 && binary.BigEndian.Uint16(rest) == putVersion2Marker {

@@ -20,7 +20,7 @@ func TestBlobMessagesSurviveEncoding(t *testing.T) {
 			DiskID: 1, ID: model.BlobID{2, 15: 3}, CRC: 4, Bucket: "photos", Key: "a/\xff",
 		}: &PutBlobRequest{},
 		&PutBlobRequest{
-			DiskID: 1, Bucket: "photos", Key: "a", Descriptor: []byte{0, 1},
+			DiskID: 1, Bucket: "photos", Key: "a", Descriptor: []byte{0, 1}, MayUseUploadLog: true,
 		}: &PutBlobRequest{},
 		&PutBlobResponse{
 			Ack: model.Ack{Node: 1, Incarnation: 2},

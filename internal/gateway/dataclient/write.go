@@ -117,6 +117,8 @@ func (w *blobWrite) sendCall(reporter hedge.Reporter[*StoredBlob], pending Write
 	node := pending.GetNode()
 	w.request.ID, w.request.DiskID = pending.GetBlob().ID, node.Disk
 	w.request.IsPreferredReader = node.ID == pending.attempt.preferredReader
+	w.request.MayUseUploadLog = w.client.maps.GetState().Format >= model.Format5 &&
+		mayUseUploadLog(pending.attempt.placementMap, w.request.ID, node.ID)
 	if w.client.zone.IsRemote(node) {
 		w.client.crossZoneWrites.Add(float64(w.data.Len()))
 	}

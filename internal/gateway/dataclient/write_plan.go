@@ -77,6 +77,8 @@ type writeAttempt struct {
 	stored          StoredBlob
 	calls           []nodeCall
 	preferredReader model.NodeID
+	// placementMap is the map from which the owners were drawn.
+	placementMap *ring.Map
 	// hedgeDeadline is when the attempt is next considered for a hedge.
 	hedgeDeadline time.Duration
 	hasFailed     bool
@@ -233,7 +235,7 @@ func (p *WritePlan) addAttempt(
 		attempt.stored.Ref.ID = attempt.stored.Ref.ID.MarkForRecoveryLog()
 	}
 	p.selector.recordPlacement(placementMap, partition, p.blob.Size)
-	attempt.preferredReader = placementMap.GetPreferredReader(attempt.stored.Ref.ID)
+	attempt.preferredReader, attempt.placementMap = placementMap.GetPreferredReader(attempt.stored.Ref.ID), placementMap
 	calls := make([]WriteCall, len(partition.Owners))
 	for index, owner := range partition.Owners {
 		calls[index] = WriteCall{attempt, &attempt.calls[index]}
