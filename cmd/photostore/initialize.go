@@ -15,7 +15,7 @@ import (
 
 // settingsFlags are what a new cluster starts with.
 type settingsFlags struct {
-	Replicas    int           `default:"3" help:"Copies of each object. It cannot be changed later."`
+	Replicas    int           `default:"3" help:"Copies of each object. The command replicas changes it later."`
 	RepairDelay time.Duration `default:"10m" help:"How long a data node stays down before its data is copied elsewhere."`
 	GCGrace     time.Duration `default:"15m" name:"gc-grace" help:"How long deleted and abandoned bytes are kept."`
 }

@@ -37,6 +37,7 @@ type commandLine struct {
 	Status     statusCommand     `cmd:"" help:"Show whether the data is safe, what is moving, and what to do next."`
 	Console    consoleCommand    `cmd:"" help:"Serve a read-only web page of the status."`
 	Node       nodeCommand       `cmd:"" help:"List, retire and weight data nodes, and check that they may be stopped."`
+	Replicas   replicasCommand   `cmd:"" help:"Change the number of copies of each object, online."`
 	Object     objectCommand     `cmd:"" help:"Locate the copies of an object, and remove objects without any."`
 	Background backgroundCommand `cmd:"" help:"Cap, pause and resume repair and rebalancing."`
 	Collection collectionCommand `cmd:"" help:"Turn garbage collection on or off."`

@@ -123,6 +123,9 @@ func (c *nodeChangeFlags) previewChange(ctx context.Context, client *metaclient.
 	fmt.Printf("Dry run: %d of %d vnodes (%.2f%%, about %s) would move. Nothing was changed.\n",
 		preview.MovedVnodes, preview.TotalVnodes, 100*float64(preview.MovedVnodes)/float64(preview.TotalVnodes),
 		formatBytes(preview.MovedBytes))
+	if preview.Shortage != "" {
+		fmt.Printf("The change would be refused: %s.\n", preview.Shortage)
+	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nNAME\tVNODES NOW\tVNODES AFTER\tSTORED AFTER\tCAPACITY")
 	for _, node := range preview.Nodes {
@@ -202,13 +205,18 @@ func describeRetirement(status *statusapi.Status, ids []model.NodeID) (progress 
 		return progress, false, nil
 	}
 	progress = fmt.Sprintf("%d partitions left to hand over; cluster: %s", heldCount, formatMovement(status))
+	return progress + formatBlockers(status), isDone, nil
+}
+
+// formatBlockers returns a further line for each problem that can hold up a move.
+func formatBlockers(status *statusapi.Status) (lines string) {
 	for _, advice := range status.Advice {
 		if advice.DelaysMoves {
 			blocker := fmt.Sprintf("\n  may be blocked by %s; %s: %s", advice.Problem, advice.Remedy, advice.Command)
-			progress += strings.TrimSuffix(blocker, ": ")
+			lines += strings.TrimSuffix(blocker, ": ")
 		}
 	}
-	return progress, isDone, nil
+	return lines
 }
 
 type nodeCancelRetirementCommand struct {

@@ -82,6 +82,9 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 	}
 	fmt.Fprintf(table, "Movement\t%s\n", formatMovement(status))
 	fmt.Fprintf(table, "Data nodes\t%s\n", formatDataNodes(status.DataNodes))
+	if status.ReplicaChange != nil {
+		fmt.Fprintf(table, "Replicas\t%s\n", formatReplicas(status))
+	}
 	if status.Space.UsableBytes > 0 {
 		fmt.Fprintf(table, "Space\t%s\n", formatSpace(status.Space))
 	}

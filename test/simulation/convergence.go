@@ -144,7 +144,7 @@ func (s *simulation) checkDisks() error {
 			return fmt.Errorf("%s keeps a corrupt copy: %w", node.name, err)
 		}
 	}
-	if expected := s.replicaCount * len(s.oracle.indexed); copyCount != expected {
+	if expected := s.oracle.getReplicaCount() * len(s.oracle.indexed); copyCount != expected {
 		return fmt.Errorf("the disks hold %d copies; expected %d", copyCount, expected)
 	}
 	return nil

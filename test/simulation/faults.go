@@ -341,7 +341,7 @@ func (s *simulation) joinDataNode() {
 
 // reserveSpareNode reports whether N nodes remain if one more leaves, and counts it as gone.
 func (s *simulation) reserveSpareNode() bool {
-	if len(s.dataNodes)-s.leavingNodeCount <= s.replicaCount {
+	if len(s.dataNodes)-s.leavingNodeCount <= s.replicaCount+s.spareReplicaCount {
 		return false
 	}
 	s.leavingNodeCount++

@@ -174,9 +174,9 @@ func (o *oracle) checkBlobCopies(placementMap *ring.Map, id model.BlobID) {
 				node.Name, partition.ID, id)
 		}
 	}
-	if copyCount < o.replicaCount && !o.hasLostReplicas {
+	if copyCount < o.getReplicaCount() && !o.hasLostReplicas {
 		reportViolation("P5: the holders of partition %d have %d copies of blob %s; expected %d",
-			partition.ID, copyCount, id, o.replicaCount)
+			partition.ID, copyCount, id, o.getReplicaCount())
 	}
 }
 

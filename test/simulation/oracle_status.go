@@ -87,7 +87,8 @@ func (o *oracle) checkStatus(leader *metaProcess) {
 				domains[node.Host] = true
 			}
 		}
-		if len(holders) < o.replicaCount || len(domains) < min(o.replicaCount, status.Spread.FailureDomainCount) {
+		count := max(o.replicaCount, status.ReplicaCount)
+		if len(holders) < count || len(domains) < min(count, status.Spread.FailureDomainCount) {
 			reportViolation("the status says SAFE with failure domain %q, but blob %s of partition %d is on %v",
 				kind, id, leader.index.GetMap().LocateBlob(id).ID, holders)
 		}

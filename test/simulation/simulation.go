@@ -49,6 +49,8 @@ type Result struct {
 // parameters are drawn from the seed.
 type parameters struct {
 	replicaCount, partitionCount, keyCount int
+	// spareReplicaCount is the most by which the operator raises the replica count.
+	spareReplicaCount int
 	// memberCount and dataNodeCount are those with which the cluster forms.
 	memberCount, dataNodeCount int
 	// racks label the data nodes in turn.
@@ -153,6 +155,9 @@ func (s *simulation) runRandomFaults() {
 	s.startFaults(s.listFaults())
 	if s.losesGroup {
 		s.startGroupFaults()
+	}
+	if s.spareReplicaCount > 0 {
+		s.startReplicaChanges()
 	}
 	s.drawRequestFaults()
 	s.runUntil(s.faultsEndAt)

@@ -17,7 +17,7 @@ type Change struct {
 	Moves    []Move         `cbor:"3,keyasint,omitempty"`
 	Confirm  *Confirm       `cbor:"4,keyasint,omitempty"`
 	Loss     *Loss          `cbor:"5,keyasint,omitempty"`
-	// Retire starts to drain the nodes. It is refused if fewer than N members would remain.
+	// Retire starts to drain the nodes. It is refused if fewer members than replicas would remain.
 	Retire []model.NodeID `cbor:"6,keyasint,omitempty"`
 	// CancelRetirement makes retiring or retired nodes active again.
 	CancelRetirement []model.NodeID `cbor:"7,keyasint,omitempty"`
@@ -34,6 +34,11 @@ type Change struct {
 	CheckedEpoch model.Epoch `cbor:"12,keyasint,omitempty"`
 	// Maintenance needs format 5.
 	Maintenance *Maintenance `cbor:"646,keyasint,omitempty"`
+	// SetReplicaCount needs format 5. It is refused if it raises the count above the number of members.
+	SetReplicaCount *int `cbor:"811,keyasint,omitempty"`
+	// FinishReplicaIncrease raises N to this count. It is skipped unless that is the target, and every partition has
+	// as many owners and verified copies.
+	FinishReplicaIncrease int `cbor:"812,keyasint,omitempty"`
 }
 
 // HealthChange replaces the health of one incarnation of a node.
@@ -133,6 +138,10 @@ func (m *Map) Apply(change *Change, environment Environment) (*Map, error) {
 		err = cmp.Or(next.visitNodes(change.Forget, next.forgetNode), m.checkRemovalSafety(environment))
 	case change.Maintenance != nil && environment.Format >= model.Format5:
 		err = next.setMaintenance(change.Maintenance)
+	case change.SetReplicaCount != nil && environment.Format >= model.Format5:
+		err = next.setReplicaCount(*change.SetReplicaCount)
+	case change.FinishReplicaIncrease != 0 && environment.Format >= model.Format5:
+		next.finishReplicaIncrease(change.FinishReplicaIncrease)
 	default:
 		err = model.Errorf(model.CodeInvalidArgument, "the map change has no field that this version knows")
 	}

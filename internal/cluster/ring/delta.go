@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,6 +13,8 @@ type Header struct {
 	Epoch          model.Epoch `cbor:"1,keyasint"`
 	PartitionCount int         `cbor:"2,keyasint"`
 	ReplicaCount   int         `cbor:"3,keyasint"`
+	// TargetReplicaCount is zero unless it exceeds ReplicaCount, which needs format 5.
+	TargetReplicaCount int `cbor:"810,keyasint,omitempty"`
 }
 
 // Delta holds the records that changed after epoch Since, in ID order. Records are replaced and
@@ -51,9 +54,10 @@ func LoadMap(delta *Delta) (*Map, error) {
 // ApplyDelta returns the map at the delta's epoch, or m itself if m is at least as new.
 // The delta must belong to the same cluster and lineage as m.
 func (m *Map) ApplyDelta(delta *Delta) (*Map, error) {
-	hasSameShape := delta.Header.PartitionCount == m.GetPartitionCount() &&
-		delta.Header.ReplicaCount == m.GetReplicaCount()
-	if delta.Since > m.GetEpoch() || !hasSameShape {
+	targetCount := cmp.Or(delta.Header.TargetReplicaCount, delta.Header.ReplicaCount)
+	isHeaderValid := delta.Header.PartitionCount == m.GetPartitionCount() && targetCount >= delta.Header.ReplicaCount &&
+		checkReplicaCount(delta.Header.ReplicaCount) == nil && checkReplicaCount(targetCount) == nil
+	if delta.Since > m.GetEpoch() || !isHeaderValid {
 		return nil, fmt.Errorf("delta %+v since epoch %d does not follow placement map %+v",
 			delta.Header, delta.Since, m.header)
 	}
@@ -61,6 +65,7 @@ func (m *Map) ApplyDelta(delta *Delta) (*Map, error) {
 		return m, nil
 	}
 	next := newMapBuilder(m, delta.Header.Epoch)
+	next.putReplicaCounts(delta.Header.ReplicaCount, targetCount)
 	for _, node := range delta.Nodes {
 		if node == nil || node.ID == 0 || node.ID > next.GetMaxNodeID()+1 {
 			return nil, fmt.Errorf("delta to epoch %d lacks node %d", next.GetEpoch(), next.GetMaxNodeID()+1)
@@ -80,6 +85,7 @@ func (m *Map) ApplyDelta(delta *Delta) (*Map, error) {
 func (m *Map) isPartitionValid(partition *Partition) bool {
 	isUnknown := func(id model.NodeID) bool { return m.GetNode(id) == nil }
 	isOfOtherNode := func(retained CopyRange) bool { return !partition.IsHolder(retained.Node) }
-	return m.HasPartition(partition.ID) && !slices.ContainsFunc(partition.ListHolders(), isUnknown) &&
+	return m.HasPartition(partition.ID) && len(partition.Owners) <= MaxReplicaCount &&
+		!slices.ContainsFunc(partition.ListHolders(), isUnknown) &&
 		!slices.ContainsFunc(partition.RetainedRanges, isOfOtherNode)
 }

@@ -67,29 +67,29 @@ func (r *Redundancy) LowerTo(other Redundancy) {
 
 // MeasureRedundancy returns the partition's verified redundancy. The nodes in excluded count as down.
 func (m *Map) MeasureRedundancy(partition *Partition, excluded ...model.NodeID) Redundancy {
-	return m.measureRedundancy(partition, excluded, m.GetDomainPath)
+	return m.measureRedundancy(partition, m.GetReplicaCount(), excluded, m.GetDomainPath)
 }
 
-// CountVerifiedCopies returns the CopyCount of a partition with owners, for a caller that has no map.
-// holders are the records of all its holders, from the same epoch.
+// CountVerifiedCopies returns the CopyCount of a partition with owners, for a caller that has no map. Its limit is the
+// number of owners, which is at least N. holders are the records of all its holders, from the same epoch.
 func CountVerifiedCopies(partition *Partition, holders []*Node) int {
 	var maxID model.NodeID
 	for _, holder := range holders {
 		maxID = max(maxID, holder.ID)
 	}
-	partial := &Map{header: Header{ReplicaCount: len(partition.Owners)}, nodes: make([]*Node, maxID)}
+	partial := &Map{nodes: make([]*Node, maxID)}
 	for _, holder := range holders {
 		partial.nodes[holder.ID-1] = holder
 	}
-	return partial.measureRedundancy(partition, nil, getUnlabelledPath).CopyCount
+	return partial.measureRedundancy(partition, len(partition.Owners), nil, getUnlabelledPath).CopyCount
 }
 
 func getUnlabelledPath(node model.NodeID) DomainPath { return DomainPath{LevelNode: DomainID(node)} }
 
 func (m *Map) measureRedundancy(
-	partition *Partition, excluded []model.NodeID, getPath func(model.NodeID) DomainPath,
+	partition *Partition, maxCount int, excluded []model.NodeID, getPath func(model.NodeID) DomainPath,
 ) Redundancy {
-	lowest := NewFullRedundancy(m.GetReplicaCount())
+	lowest := NewFullRedundancy(maxCount)
 	if len(partition.Owners) == 0 {
 		return lowest // The partition has never taken a write, so no blob lacks a copy.
 	}

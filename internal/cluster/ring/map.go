@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// MaxReplicaCount bounds N, the number of owners of a partition.
+	// MaxReplicaCount bounds N, and the number of owners of a partition.
 	MaxReplicaCount = 8
 	// chunkSize is the number of partitions that a change copies together. At 65,536 partitions a
 	// change of one partition copies 4 KiB of chunk pointers and 1 KiB of partition pointers.
@@ -40,9 +40,8 @@ func NewMap(partitionCount, replicaCount int) (*Map, error) {
 		return nil, model.Errorf(model.CodeInvalidArgument, "partition count %d is not a power of two from 1 to %d",
 			partitionCount, model.MaxPartitionCount)
 	}
-	if replicaCount < 1 || replicaCount > MaxReplicaCount {
-		return nil, model.Errorf(model.CodeInvalidArgument, "replica count %d is outside the range 1 to %d",
-			replicaCount, MaxReplicaCount)
+	if err := checkReplicaCount(replicaCount); err != nil {
+		return nil, err
 	}
 	partitions := make([]*Partition, partitionCount)
 	for index := range partitions {

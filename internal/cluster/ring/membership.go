@@ -167,10 +167,10 @@ func (b *mapBuilder) retireNode(node *Node) error {
 		return nil
 	}
 	b.editNode(node).State = NodeRetiring
-	if remaining := b.countNodes((*Node).IsMember); remaining < b.GetReplicaCount() {
+	if remaining := b.countNodes((*Node).IsMember); remaining < b.GetTargetReplicaCount() {
 		return model.Errorf(model.CodeInvalidRequest,
 			"retiring %s would leave %d data nodes for %d replicas: add a node first",
-			node.Name, remaining, b.GetReplicaCount())
+			node.Name, remaining, b.GetTargetReplicaCount())
 	}
 	return nil
 }

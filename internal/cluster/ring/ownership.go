@@ -23,6 +23,12 @@ func (m *Map) CountConfirmedOwners(partition *Partition) int {
 	return count
 }
 
+// IsMoving reports whether an unconfirmed owner of the partition may be new: it has replaced another one, or the
+// partition has more than N. Otherwise such an owner has only restarted or reported a loss.
+func (m *Map) IsMoving(partition *Partition) bool {
+	return len(partition.FormerOwners) > 0 || len(partition.Owners) > m.GetReplicaCount()
+}
+
 // releaseFormerOwners is the only way in which a partition with blobs loses a holder (invariant I3).
 func (b *mapBuilder) releaseFormerOwners(partition *Partition) {
 	if len(partition.FormerOwners) == 0 || !partition.AreRemainingBlobsConfirmed(b.GetNode) {
@@ -36,7 +42,7 @@ func (b *mapBuilder) releaseFormerOwners(partition *Partition) {
 }
 
 func (b *mapBuilder) isMoveValid(move Move) bool {
-	if !b.HasPartition(move.Partition) || len(move.Owners) != b.GetReplicaCount() {
+	if !b.HasPartition(move.Partition) || !b.isOwnerCountValid(b.GetPartition(move.Partition), len(move.Owners)) {
 		return false
 	}
 	partition := b.GetPartition(move.Partition)
@@ -74,6 +80,7 @@ func (b *mapBuilder) moveOwners(moves []Move) {
 		}
 		for _, owner := range previous.Owners {
 			if partition.FindOwner(owner.Node) == nil {
+				partition.ChangedEpoch = b.GetEpoch()
 				partition.removePartialConfirmation(owner.Node)
 			}
 		}
@@ -96,6 +103,9 @@ func (b *mapBuilder) moveOwners(moves []Move) {
 			if slices.Contains(partition.FormerOwners, claim.SubstituteFor) {
 				partition.Owners[index].SubstituteFor = claim.SubstituteFor
 			}
+		}
+		if len(partition.Owners) < len(previous.Owners) {
+			b.releaseFormerOwners(partition) // The remaining owners may have nothing left to confirm.
 		}
 	}
 }

@@ -25,7 +25,7 @@ type Owner struct {
 type Partition struct {
 	_  struct{} `cbor:",toarray"`
 	ID model.PartitionID
-	// Owners is empty until the cluster first has N nodes, and has N distinct nodes from then on.
+	// Owners is empty until the cluster first has N nodes, and has at least N distinct nodes from then on.
 	Owners []Owner
 	// FormerOwners were replaced and keep their copies (invariant I3). None of them is an owner.
 	FormerOwners []model.NodeID

@@ -54,6 +54,9 @@ type Status struct {
 	// RefusedNodes are not among DataNodes.
 	RefusedNodes []RefusedNode `json:"refused_nodes"`
 
+	// ReplicaChange is nil unless a change of ReplicaCount is unfinished.
+	ReplicaChange *ReplicaChange `json:"replica_change"`
+
 	ReplicaCount int             `json:"replicas"`
 	Partitions   PartitionCounts `json:"partitions"`
 	Spread       Spread          `json:"spread"`
@@ -116,6 +119,13 @@ type Advice struct {
 	Command string `json:"command"`
 	// DelaysMoves means that the problem can hold up a retirement or a rebalance.
 	DelaysMoves bool `json:"delays_moves"`
+}
+
+// ReplicaChange is the progress toward TargetCount replicas. Status.ReplicaCount falls at the start of a decrease, and
+// rises at the end of an increase.
+type ReplicaChange struct {
+	TargetCount         int `json:"target"`
+	RemainingPartitions int `json:"remaining_partitions"`
 }
 
 // PartitionCounts classifies the partitions.
@@ -321,6 +331,8 @@ type Preview struct {
 	TotalVnodes int           `json:"total_vnodes"`
 	MovedBytes  int64         `json:"moved_bytes"`
 	Nodes       []NodePreview `json:"nodes"`
+	// Shortage, unless empty, says why the hosts or disks do not suffice for a higher replica count.
+	Shortage string `json:"shortage,omitempty"`
 }
 
 // NodePreview describes a node whose vnode count would change.

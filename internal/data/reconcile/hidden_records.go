@@ -47,7 +47,7 @@ func (r *Reconciler) checkHiddenRecords(ctx context.Context) error {
 	}
 	for _, result := range v.results {
 		page := result.Partition
-		if ring.CountVerifiedCopies(&page.Record, page.Holders) < r.assignment.Header.ReplicaCount {
+		if ring.CountVerifiedCopies(&page.Record, page.Holders) < max(1, len(page.Record.Owners)) {
 			check.retryAt = r.Clock().Add(check.backoff.Advance(minDropRetryDelay, maxDropRetryDelay))
 			return nil
 		}

@@ -110,6 +110,9 @@ func (c *Controller) Step(now time.Time, view View) *ring.Change {
 	if moves := c.listPlannedMoves(now, view, fleet); len(moves) > 0 {
 		return &ring.Change{Moves: moves}
 	}
+	if change := c.summary.planReplicaIncrease(view.Log); change != nil {
+		return change
+	}
 	// The state machine would refuse to remove a node that may hold the only copies after a restore.
 	if !view.Settings.CollectionEnabled && len(c.summary.unavailable) > 0 {
 		return nil
@@ -168,7 +171,7 @@ func (c *Controller) refreshSummary(now time.Time, view View) {
 	c.isPlanStale = c.isPlanStale ||
 		!slices.EqualFunc(members, c.members, func(a, b *ring.Node) bool { return a.Health.IsFull == b.Health.IsFull })
 	c.members = members
-	if c.summary != nil && !c.isPlanStale {
+	if c.summary != nil && !c.isPlanStale && placementMap.HasReplicaCountsOf(c.summary.placementMap) {
 		c.setSummary(placementMap, c.summary.plan)
 		return
 	}

@@ -170,7 +170,7 @@ func (d *dispatcher) isSpreadRestorableWithoutCopy(partition *ring.Partition) bo
 }
 
 func (d *dispatcher) listPlannedClaims(partition *ring.Partition) []ring.Claim {
-	claims := make([]ring.Claim, d.placementMap.GetReplicaCount())
+	claims := make([]ring.Claim, len(d.plan.GetOwners(partition.ID)))
 	for position, id := range d.plan.GetOwners(partition.ID) {
 		claims[position].Node = id
 	}
@@ -205,7 +205,7 @@ func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 	if isAvailable && d.reserveWindows(pending, planned) {
 		return planned
 	}
-	for position, owner := range partition.Owners {
+	for position, owner := range partition.Owners[:min(len(partition.Owners), len(plannedIDs))] {
 		incoming := d.placementMap.GetNode(plannedIDs[position])
 		isUrgent := pending.kind != moveRepair || d.placementMap.GetNode(owner.Node).NeedsRepair()
 		isLeaving := !slices.Contains(plannedIDs, owner.Node)
@@ -303,8 +303,9 @@ func (d *dispatcher) reserveWindows(pending pendingMove, claims []ring.Claim) bo
 		}
 		receivers = append(receivers, counts)
 	}
+	isChanged := len(receivers) > 0 || len(claims) < len(pending.partition.Owners)
 	if pending.copyCount == 0 {
-		return len(receivers) > 0
+		return isChanged
 	}
 	for _, counts := range receivers {
 		counts.total++
@@ -314,5 +315,5 @@ func (d *dispatcher) reserveWindows(pending pendingMove, claims []ring.Claim) bo
 			counts.repairs++
 		}
 	}
-	return len(receivers) > 0
+	return isChanged
 }

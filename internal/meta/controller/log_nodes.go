@@ -111,8 +111,9 @@ func (c *Controller) chooseLogNodes(view View, fleet fleetReport) (_ recoverylog
 			candidates = append(candidates, candidate)
 		}
 	}
-	next, current := lognodes.Choose(candidates, view.Map.GetReplicaCount()), view.Log.Current
-	isChanged := !slices.Equal(next.Nodes, current.Nodes) || next.DomainLevel != current.DomainLevel
+	next, current := lognodes.Choose(candidates, view.Map.GetTargetReplicaCount()), view.Log.Current
+	isChanged := !slices.Equal(next.Nodes, current.Nodes) || next.DomainLevel != current.DomainLevel ||
+		next.QuorumSize != current.QuorumSize
 	return next, isChanged && next.IsWriteQuorum(fleet.selectWorkingLogNodes(view.Map, nil))
 }
 

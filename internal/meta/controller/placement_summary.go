@@ -92,6 +92,8 @@ type placementSummary struct {
 	unavailable, lastCopies []model.PartitionID
 	// underSpreadCount counts the partitions whose N copies are in fewer domains than the plan's.
 	underSpreadCount int
+	// awaitingReplicaCount counts the partitions that a change of the replica count has yet to finish.
+	awaitingReplicaCount int
 
 	plannedVnodes, runningVnodes, repairVnodes, deferredVnodes int
 	// plannedCopies and runningCopies have the partition of each such vnode whose data is new to its owner.
@@ -112,6 +114,9 @@ func summarizePlacement(placementMap *ring.Map, plan *planner.Plan) *placementSu
 		s.countHolders(partition, redundancy.CopyCount)
 		if placementMap.GetWritability(partition) != ring.Unwritable {
 			s.writableCount++
+		}
+		if isAwaitingReplicaCount(placementMap, partition) {
+			s.awaitingReplicaCount++
 		}
 		if plan != nil {
 			s.compareWithPlan(partition, redundancy.CopyCount)
@@ -170,10 +175,11 @@ func (s *placementSummary) countHolders(partition *ring.Partition, copyCount int
 		}
 		counts.backfills = append(counts.backfills, started)
 		s.runningVnodes++
-		if isReplacement || len(partition.FormerOwners) == 0 {
+		isMoving := s.placementMap.IsMoving(partition)
+		if isReplacement || !isMoving {
 			s.repairVnodes++
 		}
-		if len(partition.FormerOwners) > 0 {
+		if isMoving {
 			s.runningCopies = append(s.runningCopies, partition.ID)
 		}
 	}
@@ -182,10 +188,14 @@ func (s *placementSummary) countHolders(partition *ring.Partition, copyCount int
 func (s *placementSummary) compareWithPlan(partition *ring.Partition, copyCount int) {
 	planned := s.plan.GetOwners(partition.ID)
 	move := pendingMove{partition: partition, kind: moveRebalance, copyCount: copyCount}
-	isPending := len(partition.Owners) == 0
-	if isPending {
+	isPending, surplusCount := len(partition.Owners) != len(planned), len(partition.Owners)-len(planned)
+	s.plannedVnodes += max(0, -surplusCount)
+	if len(partition.Owners) == 0 {
 		move.kind = moveRestore
-		s.plannedVnodes += len(planned)
+	} else {
+		for range -surplusCount {
+			s.plannedCopies = append(s.plannedCopies, partition.ID)
+		}
 	}
 	for _, owner := range partition.Owners {
 		if owner.SubstituteFor == 0 && slices.Contains(planned, owner.Node) {
@@ -194,7 +204,10 @@ func (s *placementSummary) compareWithPlan(partition *ring.Partition, copyCount 
 		isPending = true
 		if owner.SubstituteFor == 0 {
 			s.plannedVnodes++
-			s.plannedCopies = append(s.plannedCopies, partition.ID)
+			// A surplus owner leaves without a successor.
+			if surplusCount--; surplusCount < 0 {
+				s.plannedCopies = append(s.plannedCopies, partition.ID)
+			}
 		}
 		node := s.placementMap.GetNode(owner.Node)
 		switch {
@@ -238,6 +251,7 @@ func (s *placementSummary) listDrainedNodes(state ring.NodeState) []model.NodeID
 
 // isSettled reports whether every partition has exactly its planned owners, live and confirmed.
 func (s *placementSummary) isSettled() bool {
-	hasWork := len(s.pending) > 0 || s.runningVnodes > 0 || len(s.listDrainedNodes(ring.NodeRetiring)) > 0
+	hasWork := len(s.pending) > 0 || s.runningVnodes > 0 || len(s.listDrainedNodes(ring.NodeRetiring)) > 0 ||
+		s.describeReplicaChange() != nil
 	return s.plan != nil && !hasWork && s.lowest.CopyCount == s.placementMap.GetReplicaCount()
 }

@@ -29,9 +29,13 @@ func (c *Controller) PreviewChange(view View, change *ring.Change) (*statusapi.P
 			vnodesAfter[id]++
 		}
 	}
+	replicaCount := max(view.Map.GetTargetReplicaCount(), placementMap.GetTargetReplicaCount())
 	preview := &statusapi.Preview{
-		MovedVnodes: s.plannedVnodes, TotalVnodes: placementMap.GetPartitionCount() * placementMap.GetReplicaCount(),
+		MovedVnodes: s.plannedVnodes, TotalVnodes: placementMap.GetPartitionCount() * replicaCount,
 		MovedBytes: sumBytes(usage, s.plannedCopies), Nodes: []statusapi.NodePreview{},
+	}
+	if replicaCount > view.Map.GetTargetReplicaCount() {
+		preview.Shortage = explainReplicaShortage(placementMap, balance, fleet)
 	}
 	for node := range placementMap.Nodes() {
 		if before, after := s.nodes[node.ID].owned, vnodesAfter[node.ID]; before != after {

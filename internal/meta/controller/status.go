@@ -59,7 +59,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 		status.DataNodes = append(status.DataNodes, described)
 	}
 	status.RefusedNodes, status.DomainLosses = c.detector.listRefusedNodes(), s.assessDataLosses(view.Log, fleet)
-	status.Spread.UsesZones = s.placementMap.UsesZones()
+	status.Spread.UsesZones, status.ReplicaChange = s.placementMap.UsesZones(), s.describeReplicaChange()
 	usage, isEven := view.ReadUsage(), false
 	if s.plan != nil {
 		balance := s.plan.MeasureBalance(s.placementMap, usage)

@@ -142,7 +142,7 @@ func listSubstitutions(s *placementSummary) []ring.Move {
 	if len(selector.candidates) < placementMap.GetReplicaCount() {
 		return nil
 	}
-	byUnavailableCount := make([][]model.PartitionID, placementMap.GetReplicaCount()+1)
+	byUnavailableCount := make([][]model.PartitionID, ring.MaxReplicaCount+1)
 	for partition := range placementMap.Partitions() {
 		count := 0
 		for _, owner := range partition.Owners {
@@ -157,7 +157,10 @@ func listSubstitutions(s *placementSummary) []ring.Move {
 	var moves []ring.Move
 	for _, id := range unwritable[:min(moveCount, maxMovesPerChange, len(unwritable))] {
 		partition := placementMap.GetPartition(id)
-		moves = append(moves, newMove(partition, selector.replaceOwners(partition, cannotStore)))
+		// While the replica count changes, the partition may have more owners than there are nodes that can store.
+		claims := slices.DeleteFunc(selector.replaceOwners(partition, cannotStore),
+			func(claim ring.Claim) bool { return cannotStore(placementMap.GetNode(claim.Node)) })
+		moves = append(moves, newMove(partition, claims))
 	}
 	return moves
 }

@@ -81,12 +81,12 @@ func Choose(candidates []Candidate, replicaCount int) recoverylog.NodeSet {
 	if level := findDomainLevel(regular); !hasEnoughDomains(good, level) {
 		s.scarceLevel = level
 	}
+	size := min(max(len(regular), replicaCount), nodesPerReplica*replicaCount, len(candidates))
 	for _, candidate := range regular {
-		if candidate.IsInSet {
+		if candidate.IsInSet && len(s.chosen) < size { // The set shrinks with the replica count.
 			s.addCandidate(candidate)
 		}
 	}
-	size := min(max(len(regular), replicaCount), nodesPerReplica*replicaCount, len(candidates))
 	for len(s.chosen) < size {
 		s.addCandidate(s.findBest(len(s.chosen) >= len(regular)))
 	}

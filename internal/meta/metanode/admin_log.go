@@ -118,6 +118,9 @@ func describeMapChange(change *ring.Change, placementMap *ring.Map) string {
 		ids = append(ids, change.Maintenance.Nodes...)
 		words = append(words, fmt.Sprint("for=", change.Maintenance.Duration))
 	}
+	if change.SetReplicaCount != nil {
+		words = append(words, fmt.Sprint("replicas=", *change.SetReplicaCount))
+	}
 	for _, id := range ids {
 		if node := placementMap.GetNode(id); node != nil {
 			words = append(words, node.Name)

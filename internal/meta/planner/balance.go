@@ -65,7 +65,7 @@ func (t *topology) assignShares(placementMap *ring.Map, totalBytes int64, balanc
 			limits[index] = float64(balances[index].Bytes)
 		}
 	}
-	t.root.distribute(float64(totalBytes)*float64(placementMap.GetReplicaCount()), float64(totalBytes), limits, shares)
+	t.root.distribute(float64(totalBytes)*float64(t.replicaCount), float64(totalBytes), limits, shares)
 	for index, share := range shares {
 		balances[index].ShareBytes = max(1, share)
 	}

@@ -98,7 +98,7 @@ func (l *layout) balanceBytes(placementMap *ring.Map, totalBytes int64) (residua
 // markRepairs marks the slots whose owner has failed, or is still copying in place of a failed one.
 func (b *byteBalancer) markRepairs(placementMap *ring.Map, partition *ring.Partition) {
 	needsRepair := func(id model.NodeID) bool { return placementMap.GetNode(id).NeedsRepair() }
-	for position, owner := range partition.Owners {
+	for position, owner := range b.listKeptOwners(partition) {
 		b.isRepair[b.getFirstSlot(partition.ID)+position] = needsRepair(owner.Node) ||
 			(owner.Confirmed == 0 && slices.ContainsFunc(partition.FormerOwners, needsRepair))
 	}

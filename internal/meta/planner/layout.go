@@ -19,7 +19,8 @@ const (
 // layout is a plan under construction. A slot is one vnode: partition*replicaCount + position.
 type layout struct {
 	*topology
-	replicaCount int
+	// keptOwners has replicaCount of the owners of each partition that has more.
+	keptOwners map[model.PartitionID][]ring.Owner
 	// slots holds member indexes, or vacant.
 	slots []int32
 	// isCopied marks the slots whose owner already holds the data, so that a change costs a copy.
@@ -34,30 +35,26 @@ type layout struct {
 }
 
 // newLayout keeps the current owners that are members and respect the failure domains.
-func newLayout(placementMap *ring.Map, domains *topology) *layout {
-	slotCount := placementMap.GetPartitionCount() * placementMap.GetReplicaCount()
+func newLayout(placementMap *ring.Map, domains *topology, usage Usage) *layout {
+	slotCount := placementMap.GetPartitionCount() * domains.replicaCount
 	l := &layout{
-		topology:     domains,
-		replicaCount: placementMap.GetReplicaCount(),
-		slots:        slices.Repeat([]int32{vacant}, slotCount),
-		isCopied:     make([]bool, slotCount),
-		vnodeCounts:  make([]int, len(domains.members)),
-		random:       rand.New(rand.NewPCG(uint64(placementMap.GetEpoch()), uint64(len(domains.members)))),
+		topology:    domains,
+		usage:       usage,
+		slots:       slices.Repeat([]int32{vacant}, slotCount),
+		isCopied:    make([]bool, slotCount),
+		vnodeCounts: make([]int, len(domains.members)),
+		random:      rand.New(rand.NewPCG(uint64(placementMap.GetEpoch()), uint64(len(domains.members)))),
 	}
 	l.memberIndexes = slices.Repeat([]int32{vacant}, int(placementMap.GetMaxNodeID())+1)
 	for index, candidate := range domains.members {
 		l.memberIndexes[candidate.node.ID] = int32(index)
 	}
+	l.removeSurplusOwners(placementMap)
 	for partition := range placementMap.Partitions() {
-		for position, owner := range partition.Owners {
-			// A substitute stands for the member that it replaces until that one is dead.
-			index := l.memberIndexes[owner.SubstituteFor]
-			if index == vacant || partition.FindOwner(owner.SubstituteFor) != nil {
-				index = l.memberIndexes[owner.Node]
-			}
-			if slot := l.getFirstSlot(partition.ID) + position; index != vacant {
+		for position, owner := range l.listKeptOwners(partition) {
+			if slot, index := l.getFirstSlot(partition.ID)+position, l.findMember(partition, owner); index != vacant {
 				l.setOwner(slot, index)
-				l.isCopied[slot] = owner.Confirmed != 0 || owner.SubstituteFor != 0 || len(partition.FormerOwners) == 0
+				l.isCopied[slot] = owner.Confirmed != 0 || owner.SubstituteFor != 0 || !placementMap.IsMoving(partition)
 			}
 		}
 	}
@@ -67,6 +64,24 @@ func newLayout(placementMap *ring.Map, domains *topology) *layout {
 		l.cancelBlockedCopies(partition)
 	}
 	return l
+}
+
+// findMember returns the member for which the owner counts, or vacant. A substitute stands for the member that it
+// replaces until that one is dead.
+func (l *layout) findMember(partition *ring.Partition, owner ring.Owner) int32 {
+	index := l.memberIndexes[owner.SubstituteFor]
+	if index == vacant || partition.FindOwner(owner.SubstituteFor) != nil {
+		return l.memberIndexes[owner.Node]
+	}
+	return index
+}
+
+// listKeptOwners returns at most replicaCount of the partition's owners.
+func (l *layout) listKeptOwners(partition *ring.Partition) []ring.Owner {
+	if len(partition.Owners) > l.replicaCount {
+		return l.keptOwners[partition.ID]
+	}
+	return partition.Owners
 }
 
 func (l *layout) getFirstSlot(partition model.PartitionID) int {
@@ -142,7 +157,7 @@ func (l *layout) returnToFormerOwners(
 		if index == vacant || !l.members[index].node.CanStore() {
 			continue
 		}
-		for position := range partition.Owners {
+		for position := range l.replicaCount {
 			slot := l.getFirstSlot(partition.ID) + position
 			if !l.isCopied[slot] && shouldReturn(slot, index) && l.isAllowed(slot, index) {
 				assign(slot, index)
@@ -155,7 +170,7 @@ func (l *layout) returnToFormerOwners(
 // cancelBlockedCopies takes a moving partition from each receiver that is full, unless the domains allow no other
 // member. The slot returns to a former owner, which has most of the blobs, or else becomes vacant.
 func (l *layout) cancelBlockedCopies(partition *ring.Partition) {
-	for position := range partition.Owners {
+	for position := range l.replicaCount {
 		slot := l.getFirstSlot(partition.ID) + position
 		if l.slots[slot] == vacant || l.isCopied[slot] || !l.isFull(l.slots[slot]) {
 			continue

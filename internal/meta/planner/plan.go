@@ -4,7 +4,7 @@
 // A plan starts from the current owners and changes as few as it can, so that every partition
 // respects the failure domains and every member is near its share:
 //
-//  1. Owners that left, or that exceed a domain's limit, are removed. So are receivers that are full.
+//  1. Owners that left, or that exceed a domain's limit or the replica count, are removed. So are full receivers.
 //  2. If there are enough blobs, a byteBalancer assigns the partitions that hold any. The further steps
 //     then apply only to the empty partitions. They bring each member within one vnode of its target.
 //  3. Each vacancy goes to a random member below its target. Randomness gives every node many
@@ -36,7 +36,7 @@ type Plan struct {
 	// FailureDomainCount is the number of the members' domains at that level.
 	FailureDomain      ring.Level
 	FailureDomainCount int
-	// MinDomainCounts are the fewest domains that a partition's owners occupy.
+	// MinDomainCounts are the fewest domains that a partition's owners occupy, before and after an increase of N.
 	MinDomainCounts ring.DomainCounts
 }
 
@@ -68,21 +68,31 @@ func ListMembers(placementMap *ring.Map) []*ring.Node {
 	return append(members, retiring[:min(shortage, len(retiring))]...)
 }
 
+// countPlannedOwners returns the target of the replica count, or less if failures have left too few nodes for an
+// increase. Repairs and writes must then go on with N.
+func countPlannedOwners(placementMap *ring.Map, nodes []*ring.Node) int {
+	return min(placementMap.GetTargetReplicaCount(), len(nodes))
+}
+
 // ComputePlan returns the plan for the map, or nil if it has fewer than N members.
 func ComputePlan(placementMap *ring.Map, usage Usage) *Plan {
 	nodes := ListMembers(placementMap)
 	if len(nodes) < placementMap.GetReplicaCount() {
 		return nil
 	}
-	builder := newLayout(placementMap, newTopology(placementMap, nodes))
+	replicaCount := countPlannedOwners(placementMap, nodes)
+	totalBytes, hasEnoughBlobs := usage.measure(replicaCount, len(nodes))
+	if !hasEnoughBlobs {
+		usage = nil
+	}
+	builder := newLayout(placementMap, newTopology(placementMap, nodes, replicaCount), usage)
 	plan := &Plan{
-		replicaCount: placementMap.GetReplicaCount(),
+		replicaCount: replicaCount,
 		owners:       make([]model.NodeID, len(builder.slots)),
 		targets:      make([]float64, placementMap.GetMaxNodeID()+1),
 		topology:     builder.topology,
 	}
-	if totalBytes, hasEnoughBlobs := usage.measure(plan.replicaCount, len(nodes)); hasEnoughBlobs {
-		builder.usage = usage
+	if hasEnoughBlobs {
 		plan.residuals, plan.totalBytes = builder.balanceBytes(placementMap, totalBytes), totalBytes
 	}
 	builder.balanceVnodes(placementMap)
@@ -92,17 +102,17 @@ func ComputePlan(placementMap *ring.Map, usage Usage) *Plan {
 	for _, planned := range builder.members {
 		plan.targets[planned.node.ID] = planned.target
 	}
-	plan.describeDomains(nodes)
+	plan.describeDomains(placementMap, nodes)
 	return plan
 }
 
 // describeDomains sets FailureDomain, FailureDomainCount and MinDomainCounts.
-func (p *Plan) describeDomains(nodes []*ring.Node) {
-	for level, limit := range p.topology.ownerLimits {
-		p.MinDomainCounts[level] = (p.replicaCount + limit - 1) / limit
-	}
-	if p.topology.isSingleHost {
-		p.MinDomainCounts[ring.LevelHost] = 1
+func (p *Plan) describeDomains(placementMap *ring.Map, nodes []*ring.Node) {
+	p.MinDomainCounts = p.topology.countMinDomains()
+	if replicaCount := placementMap.GetReplicaCount(); replicaCount < p.replicaCount {
+		for level, count := range newTopology(placementMap, nodes, replicaCount).countMinDomains() {
+			p.MinDomainCounts[level] = min(p.MinDomainCounts[level], count)
+		}
 	}
 	// Without labels each host is a rack of its own, and the operator knows it as a host.
 	hasRacks := slices.ContainsFunc(nodes, func(node *ring.Node) bool { return node.Rack != "" })

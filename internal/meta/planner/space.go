@@ -12,8 +12,8 @@ const spaceUnit = 1 << 10
 // ComputeUsableBytes returns how many of the nodes' bytes replicas can fill within the failure domains.
 // It needs at least N nodes of placementMap.
 func ComputeUsableBytes(placementMap *ring.Map, nodes []*ring.Node, getBytes func(*ring.Node) int64) int64 {
-	replicaCount := placementMap.GetReplicaCount()
-	root, limits, total := newTopology(placementMap, nodes).root, make([]float64, len(nodes)), 0
+	replicaCount := countPlannedOwners(placementMap, nodes)
+	root, limits, total := newTopology(placementMap, nodes, replicaCount).root, make([]float64, len(nodes)), 0
 	for index, node := range nodes {
 		limits[index] = float64(getBytes(node) / spaceUnit)
 		total += int(limits[index])

@@ -31,6 +31,8 @@ type domain struct {
 type topology struct {
 	root    *domain
 	members []member
+	// replicaCount is the number of owners that each partition gets.
+	replicaCount int
 	// ownerLimits holds for each level the most owners of a partition in one domain. That is 1 where N domains
 	// exist, and otherwise the smallest number with which a partition still has N owners.
 	ownerLimits  [ring.LevelCount]int
@@ -85,11 +87,10 @@ func findMostCommonRack(paths []ring.DomainPath, indexes []int) (ring.DomainPath
 	return paths[best], getCount(best)
 }
 
-// newTopology needs at least N nodes of placementMap.
-func newTopology(placementMap *ring.Map, nodes []*ring.Node) *topology {
-	replicaCount := placementMap.GetReplicaCount()
+// newTopology needs at least replicaCount nodes of placementMap.
+func newTopology(placementMap *ring.Map, nodes []*ring.Node, replicaCount int) *topology {
 	result := &topology{root: &domain{ownerLimit: replicaCount}, members: make([]member, len(nodes))}
-	result.isSingleHost = true
+	result.replicaCount, result.isSingleHost = replicaCount, true
 	paths := make([]ring.DomainPath, len(nodes))
 	for index, node := range nodes {
 		paths[index] = placementMap.GetDomainPath(node.ID)
@@ -125,6 +126,17 @@ func newTopology(placementMap *ring.Map, nodes []*ring.Node) *topology {
 		result.members[index].target = target
 	}
 	return result
+}
+
+// countMinDomains returns the fewest domains that a partition's owners occupy.
+func (t *topology) countMinDomains() (counts ring.DomainCounts) {
+	for level, limit := range t.ownerLimits {
+		counts[level] = (t.replicaCount + limit - 1) / limit
+	}
+	if t.isSingleHost {
+		counts[ring.LevelHost] = 1
+	}
+	return counts
 }
 
 // getDomain returns equal values for members that may take the same slots of a donor: the member's domain at the

@@ -17,6 +17,8 @@ func nameAdminScope(command *indexcmd.Command) string {
 	case change != nil && (change.SetWeight != nil || change.Maintenance != nil ||
 		len(change.Retire)+len(change.CancelRetirement)+len(change.Forget) > 0):
 		return "the list of data nodes"
+	case change != nil && change.SetReplicaCount != nil:
+		return "the replica count"
 	case update != nil && *update != indexcmd.UpdateSettings{
 		IndexFull: update.IndexFull, LastBackupAt: update.LastBackupAt, MovementVnodes: update.MovementVnodes,
 		IsArchive: update.IsArchive,
