@@ -33,8 +33,8 @@ var recoveryLogBugs = []bug{
 		checkProtocol(lostEntry)},
 	{"use_new_nodes_early", "meta/commit/frames.go", "Nodes: w.getReceivers(logNodes, w.cursor.Index)",
 		"Nodes: w.getReceivers(logNodes, uint64(lastIndex))", checkProtocol(lostEntry)},
-	{"seal_only_own_nodes", searchPath, "end == nil || s.config.AwaitsOnlyOwnSets",
-		"end == nil || len(s.config.OwnSets) > 0", checkProtocol(lostEntry)},
+	{"seal_only_own_nodes", searchPath, "if end == nil {\n\t\treturn s.config.OwnSets",
+		"if end == nil || len(s.config.OwnSets) > 0 {\nreturn s.config.OwnSets", checkProtocol(lostEntry)},
 	{"seal_only_next_nodes", searchPath, "{end.Nodes, end.NextNodes}", "{end.NextNodes}",
 		checkUnitTest("meta/commit", "TestSearchAwaitsTheFormerNodesOfAChange")},
 	{"seal_only_former_nodes", searchPath, "{end.Nodes, end.NextNodes}", "{end.Nodes}", checkProtocol(lostEntry)},
@@ -42,6 +42,16 @@ var recoveryLogBugs = []bug{
 		"if end = new(*end); true {\nend.Last, end.NextNodes = end.Previous, end.Nodes", checkProtocol(lostEntry)},
 	{"resend_before_epoch_start", "meta/commit/leadership.go", "start = end.Last", "start = end.Previous",
 		checkProtocol("I8: a frame of entries")},
+
+	// Changes of the set.
+	{"unstored set is forgotten", "cluster/indexcmd/log_nodes.go", "case command.KeepsEarlierSets:", "case false:",
+		checkUnitTest("meta/commit", "TestRandomSchedulesKeepEveryShownEntry")},
+	{"frame skips an intermediate set", "meta/commit/frames.go", "min(lastIndex, changes[1].Index)",
+		"min(lastIndex, logNodes.ChangedAt)", checkProtocol(lostEntry)},
+	{"seal is below the first epoch", searchPath, "max(s.round.highestEpoch, s.config.KnownEpoch)",
+		"s.round.highestEpoch", checkUnitTest("meta/commit", "TestFirstEpochYieldsToASeal")},
+	{"witness replaces the first frame", "meta/commit/witnesses.go", "if hasJoined(node) {\n\t\t\treturn true",
+		"if hasJoined(node) {\nreturn false", checkSeeds("before the first log nodes were chosen")},
 
 	// Responses that depend on an entry above the stored index.
 	{"commit is answered before it is stored", "meta/commit/commits.go", "case request.IsInternal:", "case true:",

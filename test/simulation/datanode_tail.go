@@ -39,7 +39,9 @@ func (d *dataProcess) openTail(files vfs.FS) {
 
 func (d *dataProcess) describeTail() *statusapi.Tail {
 	status := d.tail.GetStatus()
-	described := &statusapi.Tail{ID: status.ID, SizeBytes: status.SizeBytes}
+	described := &statusapi.Tail{
+		ID: status.ID, SizeBytes: status.SizeBytes, PromisedEpoch: status.PromisedEpoch, Lineage: status.Lineage,
+	}
 	if status.Failure != nil {
 		described.Error = status.Failure.Error()
 	}

@@ -73,6 +73,7 @@ func (m *metaProcess) readUsage() []model.Digest {
 func (m *metaProcess) runController(current *leadership) {
 	for m.leadership == current {
 		if command := current.controller.PlanLogNodes(m.getView()); command != nil {
+			command.FirstEpoch = m.commits.DrawFirstEpoch()
 			// A change that fails is planned again.
 			_, _ = current.client.Commit(context.Background(), indexcmd.Command{SetLogNodes: command})
 			if m.leadership != current {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/ring"
@@ -64,8 +65,8 @@ func RunLogProtocol(seed uint64) (result ProtocolResult, err error) {
 		result = p.result
 	}()
 	p.addNodes(drawElement(&p.scheduler, 3, 6, 6, 9))
-	first := p.addEntry(&abstractEntry{}, 1, new(p.drawNodeSet()))
-	p.acknowledged = p.addEntry(first, 1, &first.logNodes.Current)
+	first := p.addEntry(&abstractEntry{}, 1, &indexcmd.SetLogNodes{Nodes: p.drawNodeSet()})
+	p.acknowledged = p.addEntry(first, 1, &indexcmd.SetLogNodes{Nodes: first.logNodes.Current})
 	changeRate, electionRate := p.random.Float64(), p.random.Float64()/3
 	for ; p.stepCount < protocolStepCount; p.stepCount++ {
 		switch draw := p.random.Float64(); {

@@ -29,14 +29,11 @@ type abstractEntry struct {
 }
 
 // addEntry changes the log nodes unless next is nil.
-func (p *logProtocol) addEntry(parent *abstractEntry, term uint64, next *recoverylog.NodeSet) *abstractEntry {
+func (p *logProtocol) addEntry(parent *abstractEntry, term uint64, next *indexcmd.SetLogNodes) *abstractEntry {
 	id := model.EntryID{Term: term, Index: parent.id.Index + 1}
 	entry := &abstractEntry{id: id, parent: parent, history: parent.history.Append(id), logNodes: parent.logNodes}
 	if next != nil {
-		entry.logNodes = indexcmd.LogNodes{
-			Current: *next, ChangedAt: model.LogIndex(id.Index),
-			Former: parent.logNodes.Current, FormerChangedAt: parent.logNodes.ChangedAt,
-		}
+		entry.logNodes = parent.logNodes.BuildSuccessor(next, model.LogIndex(id.Index))
 	}
 	p.entries = append(p.entries, entry)
 	return entry
@@ -76,11 +73,12 @@ func (g *abstractGroup) extendLog(changesNodes, isElection bool) {
 		return
 	}
 	term := g.last.id.Term
-	var next *recoverylog.NodeSet
+	var next *indexcmd.SetLogNodes
 	if isElection {
 		term += 1 + uint64(g.random.Uint32())
-	} else if changesNodes && g.core.GetStoredIndex() >= g.last.logNodes.ChangedAt {
-		next = new(g.drawNodeSet())
+	} else if isUnstored := g.core.GetStoredIndex() < g.last.logNodes.ChangedAt; changesNodes &&
+		(!isUnstored || len(g.last.logNodes.Intermediate) == 0) {
+		next = &indexcmd.SetLogNodes{Nodes: g.drawNodeSet(), KeepsEarlierSets: isUnstored}
 		g.result.SetChangeCount++
 	}
 	entry := g.addEntry(g.last, term, next)

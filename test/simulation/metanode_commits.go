@@ -6,6 +6,7 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/clustertime"
 	"photostore/internal/meta/commit"
@@ -117,9 +118,22 @@ func (m *metaProcess) handleCommit(request *wire.CommitRequest, respond func(*wi
 		}
 		if err == nil && !request.IsInternal && !m.oracle.isHistoryAbandoned {
 			m.oracle.requireStored(m.findEntry(*proposed), fmt.Sprintf("%s answered the commit of", m.host.name))
+			m.requireLogNodes()
 		}
 		respond(response, err)
 	})
+}
+
+// requireLogNodes follows the acknowledgement of a commit. Only a cluster without data nodes needs no log nodes.
+func (m *metaProcess) requireLogNodes() {
+	if logNodes, _ := m.index.GetLogNodes(); logNodes.ChangedAt != 0 || m.index.GetState().Format < model.Format5 {
+		return
+	}
+	for node := range m.index.GetMap().Nodes() {
+		if node.State == ring.NodeActive {
+			reportViolation("I8: %s acknowledged a commit before the first log nodes were chosen", m.host.name)
+		}
+	}
 }
 
 // findEntry returns the ID of an applied entry.

@@ -172,6 +172,9 @@ var pathDescriptions = [pathCount]struct{ name, logMessage string }{
 
 func (p Path) String() string { return pathDescriptions[p].name }
 
+// IsScripted reports whether a schedule of ListSchedules requires the path, which random faults reach too seldom.
+func (p Path) IsScripted() bool { return p == pathLateWrite }
+
 func (s *simulation) countPath(path Path) { s.result.PathCounts[path]++ }
 
 func (o *oracle) countRejection(command *indexcmd.Command, failure *model.Error) {

@@ -36,6 +36,7 @@ func ListSchedules() []Scenario {
 		{"expiry-before-late-delete", (*simulation).runExpiryBeforeLateDelete},
 		{"restore-on-stalled-disk", (*simulation).runRestoreOnStalledDisk},
 		{"former-group-confirms-cache", (*simulation).runFormerGroupConfirmsCache},
+		{"write-below-floor", (*simulation).runWriteBelowFloor},
 		{"forgotten-result", (*simulation).runForgottenResult},
 	}
 }

@@ -68,3 +68,21 @@ func (s *simulation) runForgottenResult() {
 	requireState(request.isApplied && model.CodeOf(err) == model.CodeOutcomeUnknown,
 		"the DELETE is applied with an unknown outcome")
 }
+
+// runWriteBelowFloor: the disks complete a write only after the floor has passed its blob. Collection may have missed
+// the blob, which must still be deleted (I5).
+func (s *simulation) runWriteBelowFloor() {
+	s.settings.GCGrace = time.Second
+	s.formGroup(3)
+	stallEnd := s.now + 10*s.settings.GCGrace
+	for _, node := range s.dataNodes {
+		node.running.diskStalledUntil = stallEnd
+	}
+	s.operator.startTask(func() { _ = s.operator.putObject(formatKey(0), 1) }) // The oracle judges the outcome.
+	s.runUntil(s.now + settleTime)
+	for _, node := range s.dataNodes {
+		node.running.diskStalledUntil = 0 // Only the writes that have arrived wait.
+	}
+	s.runUntil(stallEnd + settleTime)
+	requireState(s.result.PathCounts[pathLateWrite] > 0, "a write completes below the floor")
+}

@@ -88,7 +88,8 @@ func TestSeeds(t *testing.T) {
 		total.FaultCount, total.MutationCount, total.ReadCount)
 	for path, count := range total.PathCounts {
 		t.Logf("%v: %d", simulation.Path(path), count)
-		assert.True(t, count > 0 || *seedCount < quickSeedCount, "no seed reached the path %q", simulation.Path(path))
+		assert.True(t, count > 0 || *seedCount < quickSeedCount || simulation.Path(path).IsScripted(),
+			"no seed reached the path %q", simulation.Path(path))
 	}
 }
 

@@ -105,10 +105,10 @@ type Command struct {
 	UpgradeFormat model.Format `cbor:"19,keyasint,omitempty"`
 	AddDataKey    *AddDataKey  `cbor:"30,keyasint,omitempty"`
 
-	LinkVersion   *LinkVersion   `cbor:"55,keyasint,omitempty"`
-	ReplaceBlobs  *ReplaceBlobs  `cbor:"56,keyasint,omitempty"`
-	SetLogNodes   *SetLogNodes   `cbor:"520,keyasint,omitempty"`
-	ResetLogNodes *ResetLogNodes `cbor:"500,keyasint,omitempty"`
+	LinkVersion     *LinkVersion     `cbor:"55,keyasint,omitempty"`
+	ReplaceBlobs    *ReplaceBlobs    `cbor:"56,keyasint,omitempty"`
+	SetLogNodes     *SetLogNodes     `cbor:"520,keyasint,omitempty"`
+	AbandonLogNodes *AbandonLogNodes `cbor:"500,keyasint,omitempty"`
 
 	// IsBackdated may accompany a PutObject that has an upload. It then takes effect just before a later write or
 	// delete of its key, or fails with model.CodeConflict. Both fields need model.Format3.

@@ -28,7 +28,7 @@ func (c *Command) GetEffect() Effect {
 		return c.ForbidBackdating.Target.getEffect() // A read of the key names the uploads that may still be backdated.
 	case c.CreateUpload != nil, c.StageBlob != nil, c.PutPart != nil, c.AbortUpload != nil:
 		return Effect{ChangesUploads: true}
-	case c.UpdateSettings != nil && !c.UpdateSettings.changesLookups():
+	case c.UpdateSettings != nil && !c.UpdateSettings.changesLookups(), c.AbandonLogNodes != nil:
 		return Effect{ChangesSettings: true}
 	case c.MapChange != nil, c.UpdateMirror != nil, c.SetLogNodes != nil, c.UpdateGateways != nil:
 		return Effect{}

@@ -1,6 +1,10 @@
 package recoverylog
 
-import "photostore/internal/cluster/model"
+import (
+	"slices"
+
+	"photostore/internal/cluster/model"
+)
 
 // TailID is drawn at random when a tail file is created. A node whose file is lost or damaged gets another one, and
 // is then no longer the log node that a NodeSet names.
@@ -44,6 +48,12 @@ func NewNodeSet(nodes []Node, replicaCount int) NodeSet {
 		}
 	}
 	return set
+}
+
+// Equal compares the quorums too, which a change of the replica count can alter for the same nodes.
+func (s NodeSet) Equal(other NodeSet) bool {
+	return slices.Equal(s.Nodes, other.Nodes) && s.QuorumSize == other.QuorumSize && s.IsWide == other.IsWide &&
+		s.DomainLevel == other.DomainLevel
 }
 
 // IsWriteQuorum reports whether the nodes that isSelected selects may store a frame by themselves: QuorumSize

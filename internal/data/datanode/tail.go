@@ -212,7 +212,10 @@ func (s *tailServer) eraseFrames(ctx context.Context) error {
 // addReport does not wait for the disk.
 func (s *tailServer) addReport(report *wire.NodeReport) {
 	status := s.file.GetStatus()
-	report.Tail = &statusapi.Tail{ID: status.ID, SizeBytes: status.SizeBytes, HasLogDirectory: s.hasLogDirectory}
+	report.Tail = &statusapi.Tail{
+		ID: status.ID, SizeBytes: status.SizeBytes, PromisedEpoch: status.PromisedEpoch, Lineage: status.Lineage,
+		HasLogDirectory: s.hasLogDirectory,
+	}
 	if status.Failure != nil {
 		report.Tail.Error = status.Failure.Error()
 	} else if status.BusyTime >= hungDuration {

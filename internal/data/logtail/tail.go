@@ -72,6 +72,9 @@ type Status struct {
 	// ID is zero if the file could not be opened.
 	ID        recoverylog.TailID
 	SizeBytes int64
+	// PromisedEpoch is that of wire.TailState. Lineage is that of the newest frame, or nil.
+	PromisedEpoch recoverylog.Epoch
+	Lineage       *model.Lineage
 	// HasFrames is false if no page holds any part of a frame.
 	HasFrames bool
 	Failure   error
@@ -98,10 +101,15 @@ func (t *Tail) lock() (unlock func()) {
 	t.mutex.Lock()
 	t.busySince.Store(new(time.Now()))
 	return func() {
-		t.status.Store(&Status{
+		status := &Status{
 			ID: t.state.Tail, SizeBytes: int64(len(t.pages.states)) * pageSize, Failure: t.failure,
-			HasFrames: t.hasLiveFrames() || slices.Contains(t.pages.states, pageStale),
-		})
+			HasFrames:     t.hasLiveFrames() || slices.Contains(t.pages.states, pageStale),
+			PromisedEpoch: t.state.PromisedEpoch,
+		}
+		if t.state.Newest != nil {
+			status.Lineage = new(t.state.Newest.Lineage)
+		}
+		t.status.Store(status)
 		t.busySince.Store(nil)
 		t.mutex.Unlock()
 	}

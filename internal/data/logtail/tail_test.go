@@ -193,6 +193,7 @@ func TestReleasedFileShrinksAndKeepsItsPromise(t *testing.T) {
 	require.NoError(t, f.Release(recoverylog.Position{Epoch: 2, Index: 9}))
 	f.Maintain()
 	f.reopen()
+	initial.PromisedEpoch, initial.Lineage = 2, new(model.Lineage)
 	require.Equal(t, initial, f.GetStatus())
 	require.False(t, f.containsFrame(9))
 	require.Equal(t, recoverylog.Position{Epoch: 2, Index: 9}, f.seal(0).Newest.GetPosition())

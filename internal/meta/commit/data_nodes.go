@@ -5,13 +5,14 @@ import (
 
 	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
 )
 
 // diskReport is a data node's statement about itself. It arrives even while the node cannot register.
 type diskReport struct {
 	address string
-	tail    recoverylog.TailID
+	tail    statusapi.Tail
 	// term is the one in which this member has found the disk's witness in its log.
 	term uint64
 }
@@ -27,12 +28,28 @@ func (c *Core) ObserveHeartbeat(request *wire.HeartbeatRequest) error {
 	}
 	report := diskReport{address: request.Registration.Address, term: status.Term}
 	if request.Report.Tail != nil {
-		report.tail = request.Report.Tail.ID
+		report.tail = *request.Report.Tail
 	}
 	if request.Cluster == 0 || request.Cluster == c.config.Index.GetState().Cluster {
 		c.runLocked(func() { c.reports[request.Registration.Disk] = report })
 	}
 	return nil
+}
+
+// DrawFirstEpoch returns indexcmd.SetLogNodes.FirstEpoch for nodes that have sent heartbeats to this leader. It is
+// zero if one of them has a frame of this lineage or of a later one, which only a search can compare with the log.
+func (c *Core) DrawFirstEpoch() (epoch recoverylog.Epoch) {
+	c.runLocked(func() {
+		var highest recoverylog.Epoch
+		for _, report := range c.reports {
+			if lineage := report.tail.Lineage; lineage != nil && *lineage >= c.config.Index.GetState().Lineage {
+				return
+			}
+			highest = max(highest, report.tail.PromisedEpoch)
+		}
+		epoch = drawEpoch(highest, c.config.ReadClock(), c.config.Random)
+	})
+	return epoch
 }
 
 // locateNode does not rely on the placement map alone, which a cold start cannot update.
@@ -66,7 +83,7 @@ func (c *Core) listDataAddresses() (addresses []string) {
 func (c *Core) isLost(node recoverylog.Node) bool {
 	placementMap := c.config.Index.GetMap()
 	registered, report := placementMap.FindNodeByDisk(node.Disk), c.reports[node.Disk]
-	hasOtherTail := report.term == c.status.Term && report.tail != 0 && report.tail != node.Tail
+	hasOtherTail := report.term == c.status.Term && report.tail.ID != 0 && report.tail.ID != node.Tail
 	if registered == nil || !hasJoined(registered) || hasOtherTail {
 		return true
 	}

@@ -26,10 +26,10 @@ type frameWriter struct {
 	// stored ends the last frame that a write quorum has synced, and cursor is where the next frame begins.
 	//
 	// They differ only while the log leaves a set that has lost its write quorum. The frames up to the change then go
-	// to its remaining nodes, which tell a search of the change, and store nothing. After that, isRepeating is set
-	// until the new set has stored the same entries.
+	// to its remaining nodes, which tell a search of the change, and store nothing. After that, leftAt is the index
+	// of the change, and the next set gets the same entries.
 	stored, cursor model.EntryID
-	isRepeating    bool
+	leftAt         model.LogIndex
 	// needsFrame asks for a frame even without entries. After it, a search needs only the present log nodes.
 	needsFrame bool
 	// dueAt is zero, or when the next frame starts although nobody waits for it.
@@ -42,12 +42,13 @@ func newFrameWriter(epoch recoverylog.Epoch, stored model.EntryID) *frameWriter 
 	return &frameWriter{epoch: epoch, stored: stored, cursor: stored, acknowledged: map[recoverylog.TailID]uint64{}}
 }
 
-// getReceivers returns the set that gets the frame which follows index.
+// listRemainingSets returns the set that gets the frame which follows index, and then the later ones.
+func (w *frameWriter) listRemainingSets(logNodes *indexcmd.LogNodes, index uint64) []indexcmd.LogNodeChange {
+	return logNodes.ListChangesFrom(max(model.LogIndex(index), w.leftAt))
+}
+
 func (w *frameWriter) getReceivers(logNodes *indexcmd.LogNodes, index uint64) recoverylog.NodeSet {
-	if w.isRepeating {
-		return logNodes.Current
-	}
-	return logNodes.GetSetAfter(model.LogIndex(index))
+	return w.listRemainingSets(logNodes, index)[0].Nodes
 }
 
 // startFrame sends the applied entries after the last frame, unless one is in flight.
@@ -64,7 +65,7 @@ func (l *leadership) startFrame() {
 	}
 	w.dueAt = time.Time{}
 	logNodes := c.getLogNodes()
-	if len(logNodes.Current.Nodes) == 0 || model.LogIndex(w.stored.Index) < getEarliestStart(logNodes) {
+	if len(logNodes.Current.Nodes) == 0 || model.LogIndex(w.stored.Index) < logNodes.GetEarliestIndex() {
 		return // advance drops the epoch.
 	}
 	frame, key, err := c.buildFrame(w, logNodes)
@@ -77,7 +78,9 @@ func (l *leadership) startFrame() {
 	l.sender.startDelivery(&delivery{
 		nodes: header.Nodes,
 		isLost: func(node recoverylog.Node) bool {
-			return !w.isRepeating && w.stored.Index < uint64(c.getLogNodes().ChangedAt) && c.isLost(node)
+			logNodes := c.getLogNodes()
+			sets := w.listRemainingSets(logNodes, w.cursor.Index)
+			return len(sets) > 1 && (logNodes.IsAbandoned(sets[0].Index) || c.isLost(node))
 		},
 		send: func(node recoverylog.Node, address string, done func(error)) {
 			sendFrame(node, address, func(err error) {
@@ -92,16 +95,15 @@ func (l *leadership) startFrame() {
 }
 
 func (l *leadership) completeFrame(w *frameWriter, header *recoverylog.FrameHeader, isStored bool) {
-	changedAt := uint64(l.core.getLogNodes().ChangedAt)
-	hasChange := w.stored.Index < changedAt && header.Last.Index >= changedAt
-	switch {
+	logNodes, lastIndex := l.core.getLogNodes(), model.LogIndex(header.Last.Index)
+	switch sets := w.listRemainingSets(logNodes, w.cursor.Index); {
 	case isStored && w.cursor == w.stored:
-		w.needsFrame, w.isRepeating = hasChange, w.isRepeating && !hasChange
+		w.needsFrame = w.stored != header.Last && logNodes.ListChangesFrom(lastIndex)[0].Index == lastIndex
 		w.stored, w.cursor, l.progress.Epoch, l.progress.Stored = header.Last, header.Last, w.epoch, header.Last
 		l.core.storedHeader.Store(header)
 		l.core.adoptStored(header.Last)
-	case hasChange:
-		w.cursor, w.isRepeating = w.stored, true
+	case len(sets) > 1 && sets[1].Index <= lastIndex:
+		w.cursor, w.leftAt = w.stored, sets[1].Index
 	default:
 		w.cursor = header.Last
 	}
@@ -109,8 +111,8 @@ func (l *leadership) completeFrame(w *frameWriter, header *recoverylog.FrameHead
 
 func (c *Core) buildFrame(w *frameWriter, logNodes *indexcmd.LogNodes) (*recoverylog.Frame, *model.DataKey, error) {
 	previousIndex, lastIndex := model.LogIndex(w.cursor.Index), c.status.Witness.Index
-	if previousIndex < logNodes.ChangedAt {
-		lastIndex = min(lastIndex, logNodes.ChangedAt)
+	if changes := logNodes.ListChangesFrom(previousIndex); len(changes) > 1 {
+		lastIndex = min(lastIndex, changes[1].Index)
 	}
 	state := c.config.Index.GetState()
 	frame := &recoverylog.Frame{Header: recoverylog.FrameHeader{
@@ -151,7 +153,10 @@ func (l *leadership) handleRefusal(refused *frameWriter) {
 func (l *leadership) probeLogNodes(logNodes *indexcmd.LogNodes) {
 	c, w, nodes := l.core, l.writer, logNodes.Current.Nodes
 	if w != nil && model.LogIndex(w.stored.Index) < logNodes.ChangedAt {
-		nodes = slices.Concat(logNodes.Former.Nodes, nodes)
+		nodes = nil
+		for _, change := range w.listRemainingSets(logNodes, w.stored.Index) {
+			nodes = append(nodes, change.Nodes.Nodes...)
+		}
 	}
 	l.sender.probeNodes(nodes, func(node recoverylog.Node, address string, done func(error)) {
 		request := &wire.SealTailRequest{Cluster: c.config.Index.GetState().Cluster}

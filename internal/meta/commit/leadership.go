@@ -67,12 +67,17 @@ func (l *leadership) advance() {
 		}
 		return
 	}
-	if l.writer != nil && model.LogIndex(l.writer.stored.Index) < getEarliestStart(logNodes) {
+	if l.writer != nil && model.LogIndex(l.writer.stored.Index) < logNodes.GetEarliestIndex() {
 		// The voters have missed a change of the log nodes, and so perhaps a change of the epoch.
 		l.dropEpoch()
 	}
 	if l.writer != nil && l.highestEpoch > l.writer.epoch {
 		l.handleRefusal(l.writer)
+	}
+	// Like an inherited epoch, the first one needs no seal. Every search seals above it, and is noticed by a refusal.
+	if l.writer == nil && l.progress.IsConfirmed && !l.hasSealed && logNodes.FirstEpoch != 0 &&
+		logNodes.AbandonedAt < logNodes.GetEarliestIndex() {
+		l.beginEpoch(logNodes.FirstEpoch, logNodes, nil)
 	}
 	if l.writer == nil && (l.progress.IsConfirmed || l.inheritance.isOver || l.hasSealed) {
 		l.advanceSearch(logNodes)
@@ -125,8 +130,7 @@ func (l *leadership) revokeConfirmation() {
 func (l *leadership) advanceSearch(logNodes *indexcmd.LogNodes) {
 	c := l.core
 	if l.search == nil || l.searchedChange != logNodes.ChangedAt {
-		// The first log nodes owe nothing to earlier ones, which a restore or an operator has given up.
-		l.search = c.newSearch(logNodes, l.progress.IsConfirmed && len(logNodes.Former.Nodes) == 0)
+		l.search = c.newSearch(logNodes)
 		l.searchedChange, l.searchStartedAt = logNodes.ChangedAt, c.config.ReadClock()
 	}
 	l.search.Advance()
@@ -148,33 +152,52 @@ func (l *leadership) advanceSearch(logNodes *indexcmd.LogNodes) {
 		l.progress.Stored = end.Stored
 	}
 	if phase == PhaseDone {
-		start := c.findEntry(getEarliestStart(logNodes))
-		if end != nil {
-			start = end.Last
-		}
-		c.config.Logger.Info("began an epoch of the recovery log", "epoch", l.search.GetEpoch(), "index", start.Index)
-		l.writer, l.search, l.isConfirmedBySeal = newFrameWriter(l.search.GetEpoch(), start), nil, false
-		l.writer.needsFrame, l.highestEpoch = true, 0
+		l.beginEpoch(l.search.GetEpoch(), logNodes, end)
 	}
 }
 
-func (c *Core) newSearch(logNodes *indexcmd.LogNodes, awaitsOnlyOwnSets bool) *Search {
-	state := c.config.Index.GetState()
-	return NewSearch(SearchConfig{
+// beginEpoch continues the log after end. If that is nil, it begins at the last entry that the index proves to be
+// stored, or at the first set.
+func (l *leadership) beginEpoch(epoch recoverylog.Epoch, logNodes *indexcmd.LogNodes, end *recoverylog.FrameHeader) {
+	c := l.core
+	start := c.findEntry(logNodes.GetEarliestIndex())
+	if end != nil {
+		start = end.Last
+	} else if segment := c.config.Index.GetNewestSegment(c.status.Witness.Index); segment.Last.Index > start.Index {
+		start = segment.Last
+	}
+	c.config.Logger.Info("began an epoch of the recovery log", "epoch", epoch, "index", start.Index)
+	l.writer, l.search, l.isConfirmedBySeal = newFrameWriter(epoch, start), nil, false
+	l.writer.needsFrame, l.highestEpoch = true, 0
+}
+
+func (c *Core) newSearch(logNodes *indexcmd.LogNodes) *Search {
+	state, changes := c.config.Index.GetState(), logNodes.ListChanges()
+	config := SearchConfig{
 		Cluster: state.Cluster, Network: c.startCall, ReadClock: c.config.ReadClock, Random: c.config.Random,
 		ListAddresses: c.listDataAddresses, ListKeys: c.config.Index.ListDataKeys, IsLost: c.isLost,
-		OwnSets: []recoverylog.NodeSet{logNodes.Former, logNodes.Current}, AwaitsOnlyOwnSets: awaitsOnlyOwnSets,
-		ListLaterSets: func(end *recoverylog.FrameHeader) []recoverylog.NodeSet {
-			if end.Last.Index >= uint64(logNodes.ChangedAt) {
-				return nil
+		KnownEpoch: logNodes.FirstEpoch,
+		ListLaterSets: func(end *recoverylog.FrameHeader) (sets []recoverylog.NodeSet) {
+			for _, change := range changes {
+				if uint64(change.Index) > end.Last.Index {
+					sets = append(sets, change.Nodes)
+				}
 			}
-			return []recoverylog.NodeSet{logNodes.Current}
+			return sets
 		},
 		IsObsolete: func(header *recoverylog.FrameHeader) bool {
 			return header.Lineage < state.Lineage ||
-				(header.Lineage == state.Lineage && c.holdsEntry(header.Last, getEarliestStart(logNodes)-1))
+				(header.Lineage == state.Lineage && c.holdsEntry(header.Last, logNodes.GetEarliestIndex()-1))
 		},
-	})
+	}
+	for _, change := range changes {
+		if logNodes.IsAbandoned(change.Index) {
+			config.AbandonedSets = append(config.AbandonedSets, change.Nodes)
+		} else {
+			config.OwnSets = append(config.OwnSets, change.Nodes)
+		}
+	}
+	return NewSearch(config)
 }
 
 // findEntry returns the applied entry at index, or the last one if the log no longer knows that term.
@@ -218,7 +241,7 @@ func (c *Core) informElections() {
 		return
 	}
 	if c.electionSearch == nil {
-		c.electionSearch = c.newSearch(logNodes, false)
+		c.electionSearch = c.newSearch(logNodes)
 	}
 	if c.electionSearch.Advance(); c.electionSearch.GetPhase() != PhaseFound {
 		return
@@ -254,6 +277,8 @@ func (l *leadership) assessProblems() (problem, writeRefusal error) {
 	switch {
 	case hasLogNodes && l.writer != nil:
 		return l.sender.assessQuorum(l.writer.getReceivers(logNodes, l.writer.stored.Index), true)
+	case l.progress.IsConfirmed && c.isAwaitingFirstSet():
+		return nil, errNoLogNodes
 	case !hasLogNodes && l.progress.IsConfirmed && c.witnesses.sender.current != nil:
 		return c.witnesses.sender.assessQuorum(c.witnesses.sender.current.nodes, false)
 	case !hasLogNodes && l.progress.IsConfirmed:
@@ -270,7 +295,11 @@ func (l *leadership) assessProblems() (problem, writeRefusal error) {
 	return problem, problem
 }
 
-var errStarting error = model.Errorf(model.CodeUnavailable, "the metadata leader is opening the recovery log")
+var (
+	errStarting   error = model.Errorf(model.CodeUnavailable, "the metadata leader is opening the recovery log")
+	errNoLogNodes error = model.Errorf(model.CodeUnavailable,
+		"the recovery log has no log nodes yet; it needs a running data node with a working tail file")
+)
 
 func formatNames(names []string) string {
 	return strings.Join(names[:min(len(names), maxListedNodeCount)], ", ")

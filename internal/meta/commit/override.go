@@ -9,8 +9,9 @@ import (
 
 // ConfirmLog serves wire.MethodConfirmLog. It does nothing in a group that waits for no data node.
 //
-// Otherwise it gives up the log nodes, so that the controller chooses new ones among the nodes that answer. If the
-// term was not confirmed, the silent nodes may hold entries that this log lacks, and the index records that.
+// Otherwise it abandons the log nodes. The controller chooses new ones among the nodes that answer, and the log moves
+// to them as from lost nodes, so nothing is acknowledged before they have every entry since the last stored frame.
+// If the term was not confirmed, the silent nodes may hold entries that this log lacks, and the index records that.
 func (c *Core) ConfirmLog(done func(error)) {
 	var l *leadership
 	var isConfirmed bool
@@ -20,7 +21,7 @@ func (c *Core) ConfirmLog(done func(error)) {
 	finish := func(err error) {
 		if err == nil {
 			c.update(func() {
-				l.dropEpoch()
+				l.isConfirmedBySeal = false
 				l.confirmTerm("an operator has confirmed it")
 			})
 		}
@@ -34,14 +35,14 @@ func (c *Core) ConfirmLog(done func(error)) {
 	case state.Format < model.Format5:
 		finish(nil)
 	default:
-		commands := []indexcmd.Command{{ResetLogNodes: &indexcmd.ResetLogNodes{MayHaveLostChanges: !isConfirmed}}}
+		commands := []indexcmd.Command{{AbandonLogNodes: &indexcmd.AbandonLogNodes{MayHaveLostChanges: !isConfirmed}}}
 		batch := indexcmd.Batch{
 			Version: indexcmd.SelectBatchVersion(commands), Cluster: state.Cluster, Lineage: state.Lineage,
 			Generation: state.Generation, KnownIndex: state.Index, Commands: commands,
 		}
 		request := &wire.CommitRequest{Batch: codec.Marshal(batch), IsInternal: true}
 		c.Commit(request, func(_ *wire.CommitResponse, err error) {
-			if changedAt := c.getLogNodes().ChangedAt; err == nil && changedAt != 0 && changedAt <= state.Index {
+			if err == nil && c.getLogNodes().AbandonedAt <= state.Index {
 				err = model.Errorf(model.CodeUnavailable, "the index has kept its log nodes")
 			}
 			finish(err)

@@ -27,7 +27,10 @@ type schedule struct {
 	*world
 	lossRate, changeRate, electionRate, disasterRate float64
 	restore                                          *Search
-	hasReplacedTail                                  bool
+	// mayLackFrames is set once a tail file is replaced or abandoned.
+	mayLackFrames bool
+	// firstLength is that of the log at its first set of log nodes.
+	firstLength int
 }
 
 func drawElement[Element any](w *world, elements []Element) Element {
@@ -41,16 +44,22 @@ func TestRandomSchedulesKeepEveryShownEntry(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, uint64(seed), 3*(1+seed%4))
-			first := w.startGroup(w.shown)
-			w.run(time.Second, first)
+			if seed%3 == 0 {
+				w.startGroupWithoutLogNodes().getLeader().appendEntry("", new(w.buildSet(w.tails)))
+				w.shown = w.groups[0].log
+			} else {
+				w.startGroup(w.shown)
+			}
+			w.run(time.Second, w.groups[0])
 			s := &schedule{
-				world: w, lossRate: w.random.Float64() / 4, changeRate: w.random.Float64(),
+				world: w, firstLength: len(w.shown),
+				lossRate: w.random.Float64() / 4, changeRate: w.random.Float64(),
 				electionRate: w.random.Float64() / 8, disasterRate: w.random.Float64() / 20,
 			}
 			for range stepCount {
 				s.takeStep()
 			}
-			if !s.hasReplacedTail {
+			if !s.mayLackFrames {
 				s.requireRecovery()
 			}
 		})
@@ -98,11 +107,12 @@ func (s *schedule) takeStep() {
 	}
 }
 
-// changeLogNodes follows the controller's only rule: the former change must be stored.
+// changeLogNodes sometimes replaces a set whose entry is not stored.
 func (s *schedule) changeLogNodes(leader *member) {
 	tails := slices.DeleteFunc(slices.Clone(s.tails), func(*tail) bool { return s.drawChance(0.5) })
 	set := s.buildSet(tails)
-	if logNodes, _ := leader.GetLogNodes(); leader.core.GetStoredIndex() >= logNodes.ChangedAt &&
+	logNodes, _ := leader.GetLogNodes()
+	if (leader.core.GetStoredIndex() >= logNodes.ChangedAt || s.drawChance(0.2)) &&
 		set.IsWriteQuorum(func(recoverylog.Node) bool { return true }) {
 		leader.appendEntry("", &set)
 	}
@@ -113,11 +123,11 @@ func (s *schedule) startDisaster() {
 	case len(s.groups) == 1 && s.restore == nil && s.drawChance(0.3):
 		// A lost file takes its promise with it, so no protocol could keep two groups apart that both used it.
 		s.replaceTail(drawElement(s.world, s.tails))
-		s.hasReplacedTail = true
+		s.mayLackFrames = true
 	case s.drawChance(0.4):
 		s.restore = s.newSearch()
 	default:
-		s.startGroup(log[:max(1, len(log)-s.random.IntN(6))])
+		s.startGroup(log[:max(s.firstLength, len(log)-s.random.IntN(6))])
 	}
 }
 
@@ -151,7 +161,7 @@ func (s *schedule) requireRecovery() {
 		restored = s.advanceRestore(search)
 	}
 	require.True(s.t, hasPrefix(restored.log, s.shown), "the restored log lacks an entry that was shown")
-	for _, expected := range restored.log[1 : len(restored.log)-1] {
+	for _, expected := range restored.log[s.firstLength : len(restored.log)-1] {
 		require.Contains(s.t, entries, expected.id)
 		require.Equal(s.t, expected.key, entries[expected.id])
 	}

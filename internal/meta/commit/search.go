@@ -48,8 +48,11 @@ type SearchConfig struct {
 
 	// OwnSets must have answered before the search concludes that there is no frame.
 	OwnSets []recoverylog.NodeSet
-	// AwaitsOnlyOwnSets makes them suffice even if there is a frame. That end may be too early.
-	AwaitsOnlyOwnSets bool
+	// AbandonedSets are never awaited, and store the last frame again only on the nodes that answer. The end may then
+	// be too early.
+	AbandonedSets []recoverylog.NodeSet
+	// KnownEpoch may be in use although no node reports it.
+	KnownEpoch recoverylog.Epoch
 	// ListLaterSets returns the sets that are known to follow end. They must answer too, because the log may have left
 	// the nodes of end without telling them.
 	ListLaterSets func(end *recoverylog.FrameHeader) []recoverylog.NodeSet
@@ -112,14 +115,17 @@ func (s *Search) GetEpoch() recoverylog.Epoch { return s.epoch }
 // GetEnd returns the greatest frame that was reported in the present phase, or nil. It has its former epoch.
 func (s *Search) GetEnd() *recoverylog.FrameHeader { return s.round.end }
 
-// Seal continues a search that is in PhaseFound. The clock only makes it likely that the epoch exceeds those of
-// silent nodes too.
+// Seal continues a search that is in PhaseFound.
 func (s *Search) Seal() {
-	highest := max(s.round.highestEpoch, recoverylog.Epoch(uint32(s.config.ReadClock().Unix()))<<32)
-	readEnd := s.round.end
-	s.beginRound(PhaseSealing, highest.GetSuccessor(s.config.Random.Uint32()))
+	highest, readEnd := max(s.round.highestEpoch, s.config.KnownEpoch), s.round.end
+	s.beginRound(PhaseSealing, drawEpoch(highest, s.config.ReadClock(), s.config.Random))
 	s.round.readEnd = readEnd
 	s.Advance()
+}
+
+// drawEpoch returns an epoch above highest. The clock only makes it likely that it exceeds those of silent nodes too.
+func drawEpoch(highest recoverylog.Epoch, now time.Time, random *rand.Rand) recoverylog.Epoch {
+	return max(highest, recoverylog.Epoch(uint32(now.Unix()))<<32).GetSuccessor(random.Uint32())
 }
 
 func (s *Search) beginRound(phase Phase, epoch recoverylog.Epoch) {
@@ -202,7 +208,7 @@ func (s *Search) findAnswer(tail recoverylog.TailID) int {
 
 func (s *Search) listAwaitedSets() []recoverylog.NodeSet {
 	end := s.round.end
-	if end == nil || s.config.AwaitsOnlyOwnSets {
+	if end == nil {
 		return s.config.OwnSets
 	}
 	sets := []recoverylog.NodeSet{end.Nodes, end.NextNodes}
@@ -212,7 +218,15 @@ func (s *Search) listAwaitedSets() []recoverylog.NodeSet {
 	if s.config.ListLaterSets != nil {
 		sets = append(sets, s.config.ListLaterSets(end)...)
 	}
+	if sets = slices.DeleteFunc(sets, s.isAbandoned); len(sets) == 0 {
+		return s.config.OwnSets
+	}
 	return sets
+}
+
+// isAbandoned is false for a set that was chosen again, and is therefore one of OwnSets.
+func (s *Search) isAbandoned(set recoverylog.NodeSet) bool {
+	return slices.ContainsFunc(s.config.AbandonedSets, set.Equal) && !slices.ContainsFunc(s.config.OwnSets, set.Equal)
 }
 
 // hasAnswered is false for a node that lacks a frame which it is known to have synced. Its disk was rolled back.
@@ -294,8 +308,12 @@ func (s *Search) readPage(address string, cursor uint64) {
 func (s *Search) storeEnd(frame recoverylog.Frame) {
 	round := s.round
 	frame.Header.Epoch, frame.Header.Acknowledged = s.epoch, nil
+	isLost := s.config.IsLost
+	if s.isAbandoned(frame.Header.Nodes) {
+		isLost = func(recoverylog.Node) bool { return true }
+	}
 	s.sender.startDelivery(&delivery{
-		nodes: frame.Header.Nodes, isLost: s.config.IsLost,
+		nodes: frame.Header.Nodes, isLost: isLost,
 		send: newFrameSender(s.config.Network, &frame, findKey(s.config.ListKeys(), frame.Entries.Seal.Key), func() {
 			if round == s.round && s.phase == PhaseStoring {
 				s.beginRound(PhaseReading, 0)
@@ -304,7 +322,7 @@ func (s *Search) storeEnd(frame recoverylog.Frame) {
 		complete: func(bool) {
 			switch next := frame.Header; {
 			case round != s.round:
-			case slices.Equal(next.Nodes.Nodes, next.NextNodes.Nodes):
+			case next.Nodes.Equal(next.NextNodes):
 				s.phase = PhaseDone
 			default:
 				// A silent one of the next nodes may hold a later frame, which no search must prefer from now on.

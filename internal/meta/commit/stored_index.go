@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
@@ -23,20 +22,11 @@ func (c *Core) GetStoredIndex() model.LogIndex {
 	if len(logNodes.Current.Nodes) == 0 {
 		return math.MaxUint64
 	}
-	provenIndex := getEarliestStart(logNodes)
+	provenIndex := logNodes.GetEarliestIndex()
 	if len(logNodes.Former.Nodes) == 0 {
-		provenIndex--
+		provenIndex-- // The first frame of a log is an empty one at the first set.
 	}
 	return max(c.stored.Load().Index, provenIndex)
-}
-
-// getEarliestStart returns the lowest index at which the next frame can begin. The first frame of a log is an empty
-// one at the first set, and a later set is proposed only after its predecessor is stored.
-func getEarliestStart(logNodes *indexcmd.LogNodes) model.LogIndex {
-	if len(logNodes.Former.Nodes) == 0 {
-		return logNodes.ChangedAt
-	}
-	return logNodes.FormerChangedAt
 }
 
 // GetStoredHeader returns the last frame that this process has stored as the leader, or nil.

@@ -11,8 +11,8 @@ import (
 	"photostore/internal/cluster/wire"
 )
 
-// This file holds all that a group does while its index names no log nodes: in format 4, and for a moment in a new
-// or restored cluster. It is the protocol of release 0.4.0, whose processes may take part.
+// This file holds all that a group does while its index names no log nodes. It is the protocol of release 0.4.0, whose
+// processes may take part. Format 5 uses only its cold start, and acknowledges by it only before a data node joins.
 //
 // A commit is acknowledged once a write quorum of all data nodes has synced its position, the witness. A cold start
 // waits until the heartbeats have shown the witnesses of a seal quorum. Reads wait for nothing, and the quorums
@@ -26,11 +26,26 @@ type witnessWriter struct {
 	nodesMap *ring.Map
 }
 
+// isAwaitingFirstSet reports whether commits must wait for the first log nodes. Without a data node, the cluster has
+// neither objects nor a disk on which a restore could find a log.
+func (c *Core) isAwaitingFirstSet() bool {
+	placementMap := c.config.Index.GetMap()
+	if c.getLogNodes().ChangedAt != 0 || placementMap == nil || c.config.Index.GetState().Format < model.Format5 {
+		return false
+	}
+	for node := range placementMap.Nodes() {
+		if hasJoined(node) {
+			return true
+		}
+	}
+	return false
+}
+
 // advanceWitnesses reports whether it has raised copiedIndex.
 func (c *Core) advanceWitnesses() bool {
 	w, before := &c.witnesses, c.copiedIndex
 	isUncovered := func(waiting waiter) bool { return waiting.isCommit && waiting.index > c.copiedIndex }
-	if len(c.getLogNodes().Current.Nodes) > 0 || !c.memory.confirmed.IsConfirmed {
+	if len(c.getLogNodes().Current.Nodes) > 0 || !c.memory.confirmed.IsConfirmed || c.isAwaitingFirstSet() {
 		w.sender.current = nil
 		return false
 	} else if w.sender.current == nil && !slices.ContainsFunc(c.waiters, isUncovered) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -169,13 +170,20 @@ func (g *group) getLeader() *member {
 }
 
 func (m *member) appendEntry(key string, set *recoverylog.NodeSet) model.LogIndex {
-	g := m.group
-	index, logNodes := model.LogIndex(len(g.log)+1), g.log[len(g.log)-1].logNodes
+	logNodes, index := m.group.log[len(m.group.log)-1].logNodes, model.LogIndex(len(m.group.log)+1)
 	if set != nil {
-		logNodes = &indexcmd.LogNodes{
-			Current: *set, ChangedAt: index, Former: logNodes.Current, FormerChangedAt: logNodes.ChangedAt,
+		command := &indexcmd.SetLogNodes{Nodes: *set, KeepsEarlierSets: m.core.GetStoredIndex() < logNodes.ChangedAt}
+		if logNodes.ChangedAt == 0 {
+			command.FirstEpoch = m.core.DrawFirstEpoch()
 		}
+		logNodes = new(logNodes.BuildSuccessor(command, index))
 	}
+	var batch indexcmd.Batch
+	if codec.Unmarshal([]byte(key), &batch) == nil && len(batch.Commands) == 1 { // Only ConfirmLog proposes a batch.
+		logNodes = new(*logNodes)
+		logNodes.AbandonedAt = index
+	}
+	g := m.group
 	id := model.EntryID{Term: m.status.Term, Index: uint64(index)}
 	g.log = append(g.log, entry{id, key, logNodes})
 	m.world.logs[id] = g.log
@@ -297,10 +305,17 @@ func (m *member) lookUpInQuorum(key string) {
 func (w *world) replaceTail(t *tail) {
 	*t = tail{node: t.node}
 	t.node.Tail = recoverylog.TailID(w.random.Uint64())
+	w.sendHeartbeats(t)
+}
+
+func (w *world) sendHeartbeats(t *tail) {
 	for _, g := range w.groups {
 		heartbeat := &wire.HeartbeatRequest{}
 		heartbeat.Registration.Disk, heartbeat.Registration.Address = t.node.Disk, t.node.Address
-		heartbeat.Report.Tail = &statusapi.Tail{ID: t.node.Tail}
+		heartbeat.Report.Tail = &statusapi.Tail{ID: t.node.Tail, PromisedEpoch: t.promised}
+		if t.newest != nil {
+			heartbeat.Report.Tail.Lineage = &t.newest.Lineage
+		}
 		_ = g.getLeader().core.ObserveHeartbeat(heartbeat) // A fenced leader refuses it.
 	}
 }

@@ -34,8 +34,16 @@ func (v *LogView) getCoveredIndex() model.LogIndex {
 // isDiskNeeded reports whether the disk is a log node, or may have frames from its time as one that are still needed.
 func (v *LogView) isDiskNeeded(disk model.DiskID) bool {
 	hasDisk, coveredIndex := func(node recoverylog.Node) bool { return node.Disk == disk }, v.getCoveredIndex()
-	return slices.ContainsFunc(v.Current.Nodes, hasDisk) || coveredIndex < v.FormerChangedAt ||
-		(coveredIndex < v.ChangedAt && slices.ContainsFunc(v.Former.Nodes, hasDisk))
+	hasNode := func(change indexcmd.LogNodeChange) bool { return slices.ContainsFunc(change.Nodes.Nodes, hasDisk) }
+	return coveredIndex < v.FormerChangedAt || slices.ContainsFunc(v.ListChangesFrom(coveredIndex), hasNode)
+}
+
+// getKeptSet returns the present set, unless an operator has abandoned it.
+func (v *LogView) getKeptSet() recoverylog.NodeSet {
+	if v.AbandonedAt > v.ChangedAt {
+		return recoverylog.NodeSet{}
+	}
+	return v.Current
 }
 
 // getTailRelease returns wire.HeartbeatReply.TailRelease.
@@ -52,8 +60,6 @@ type logNodePlan struct {
 	// doubtfulUntil holds the time from which a node that was down or slow is as good as any other.
 	doubtfulUntil map[model.DiskID]time.Duration
 	nextPlanAt    time.Duration
-	// dueSequence is the number of the last heartbeat before a change became due, or zero while none is due.
-	dueSequence uint64
 }
 
 // PlanLogNodes returns the next change of the log nodes, or nil. The caller calls it with each Step.
@@ -64,37 +70,17 @@ func (c *Controller) PlanLogNodes(view View) *indexcmd.SetLogNodes {
 		return nil
 	}
 	fleet := c.detector.buildFleetReport(view.Map)
-	if fleet.leadershipTime < c.logNodes.nextPlanAt && view.Log.ChangedAt != 0 {
+	if fleet.leadershipTime < c.logNodes.nextPlanAt && len(view.Log.getKeptSet().Nodes) > 0 {
 		return nil
 	}
 	c.logNodes.nextPlanAt = fleet.leadershipTime + fleet.interval/2
 	next, isDue := c.chooseLogNodes(view, fleet)
-	if !isDue || view.Log.StoredIndex < view.Log.ChangedAt {
-		c.logNodes.dueSequence = 0
+	// A set whose entry is not stored can be replaced like any other. Waiting while it works only keeps the list short.
+	isUnstored := view.Log.StoredIndex < view.Log.ChangedAt
+	if !isDue || (isUnstored && view.Log.getKeptSet().IsWriteQuorum(fleet.selectWorkingLogNodes(view.Map, nil))) {
 		return nil
 	}
-	if view.Log.ChangedAt != 0 && !c.logNodes.confirmQuorum(next, view.Map, fleet) {
-		return nil
-	}
-	c.logNodes.dueSequence = 0
-	return &indexcmd.SetLogNodes{Nodes: next, Replaces: view.Log.ChangedAt}
-}
-
-// confirmQuorum reports whether a write quorum of next has sent heartbeats since the change became due. An older report
-// may be that of a process which has died, and no set can follow one that cannot store its own admission.
-func (p *logNodePlan) confirmQuorum(next recoverylog.NodeSet, placementMap *ring.Map, fleet fleetReport) bool {
-	if p.dueSequence == 0 {
-		for _, seen := range fleet.observations {
-			p.dueSequence = max(p.dueSequence, seen.sequence)
-		}
-	}
-	var silentIDs []model.NodeID
-	for node := range placementMap.Nodes() {
-		if fleet.observations[node.ID].sequence <= p.dueSequence {
-			silentIDs = append(silentIDs, node.ID)
-		}
-	}
-	return next.IsWriteQuorum(fleet.selectWorkingLogNodes(placementMap, silentIDs))
+	return &indexcmd.SetLogNodes{Nodes: next, Replaces: view.Log.ChangedAt, KeepsEarlierSets: isUnstored}
 }
 
 // chooseLogNodes returns the best set, and whether it differs from the present one and has a write quorum now.
@@ -111,10 +97,8 @@ func (c *Controller) chooseLogNodes(view View, fleet fleetReport) (_ recoverylog
 			candidates = append(candidates, candidate)
 		}
 	}
-	next, current := lognodes.Choose(candidates, view.Map.GetTargetReplicaCount()), view.Log.Current
-	isChanged := !slices.Equal(next.Nodes, current.Nodes) || next.DomainLevel != current.DomainLevel ||
-		next.QuorumSize != current.QuorumSize
-	return next, isChanged && next.IsWriteQuorum(fleet.selectWorkingLogNodes(view.Map, nil))
+	next, current := lognodes.Choose(candidates, view.Map.GetTargetReplicaCount()), view.Log.getKeptSet()
+	return next, !next.Equal(current) && next.IsWriteQuorum(fleet.selectWorkingLogNodes(view.Map, nil))
 }
 
 func (c *Controller) describeCandidate(view View, node *ring.Node, fleet fleetReport) (lognodes.Candidate, bool) {
@@ -125,7 +109,7 @@ func (c *Controller) describeCandidate(view View, node *ring.Node, fleet fleetRe
 	if tail := fleet.observations[node.ID].report.Tail; tail != nil {
 		candidate.Tail, candidate.HasLogDirectory = tail.ID, tail.HasLogDirectory
 	}
-	for _, member := range view.Log.Current.Nodes {
+	for _, member := range view.Log.getKeptSet().Nodes {
 		if member.Disk == node.Disk && (candidate.Tail == 0 || candidate.Tail == member.Tail) {
 			candidate.Tail, candidate.IsInSet = member.Tail, true
 		}

@@ -35,16 +35,17 @@ func (f *fakeFleet) advanceLog() {
 	if log == nil {
 		return
 	}
-	isRunning := func(node recoverylog.Node) bool { return !f.getNode(int(node.Disk)).isStopped }
+	isRunning := func(node recoverylog.Node) bool {
+		fake := f.getNode(int(node.Disk))
+		return !fake.isStopped && fake.report.Tail.ID == node.Tail
+	}
 	if set := log.GetSetAfter(log.StoredIndex); len(set.Nodes) == 0 || set.IsWriteQuorum(isRunning) {
 		log.StoredIndex++
 	}
 	if command := f.controller.PlanLogNodes(f.view); command != nil {
 		require.Equal(f.t, log.ChangedAt, command.Replaces)
-		require.LessOrEqual(f.t, log.ChangedAt, log.StoredIndex)
-		log.LogNodes = indexcmd.LogNodes{
-			Current: command.Nodes, ChangedAt: log.StoredIndex + 1, Former: log.Current, FormerChangedAt: log.ChangedAt,
-		}
+		require.Equal(f.t, log.ChangedAt > log.StoredIndex, command.KeepsEarlierSets)
+		log.LogNodes = log.BuildSuccessor(command, max(log.StoredIndex, log.ChangedAt, log.AbandonedAt)+1)
 		f.logChangeCount++
 	}
 }
@@ -89,28 +90,31 @@ func TestLogNodeWithANewFileIsNamedByIt(t *testing.T) {
 	require.EqualValues(t, 99, f.view.Log.Current.Nodes[2].Tail)
 }
 
-// A set that names two lost files of three has no write quorum, so no later set could follow it.
-func TestLogNodesAreNotChosenByTheReportsOfFormerProcesses(t *testing.T) {
+// The first change rests on the last reports of two processes that have died, and names their lost files.
+func TestUnstoredSetWithoutAQuorumIsReplaced(t *testing.T) {
 	f := newLoggingFleet(t, 3, 1)
-	f.restartNodes(2, 3)
-	f.getNode(1).report.Tail.ID = 97
-	f.getNode(2).report.Tail, f.getNode(3).report.Tail = &statusapi.Tail{ID: 98}, &statusapi.Tail{ID: 99}
 	f.stopNodes(2, 3)
-	f.applyChange(ring.Change{Register: []ring.Registration{f.getNode(2).registration, f.getNode(3).registration}})
-	f.runFor(500 * time.Millisecond)
-	require.Equal(t, 1, f.logChangeCount)
-
-	f.getNode(2).isStopped, f.getNode(3).isStopped = false, false
-	f.runFor(time.Second)
+	f.getNode(1).report.Tail.ID = 97
+	f.runFor(time.Minute)
 	require.Equal(t, 2, f.logChangeCount)
+
+	f.getNode(2).report.Tail, f.getNode(3).report.Tail = &statusapi.Tail{ID: 98}, &statusapi.Tail{ID: 99}
+	f.getNode(2).isStopped, f.getNode(3).isStopped = false, false
+	f.runFor(time.Minute)
+	isNew := func(node recoverylog.Node) bool { return node.Tail >= 97 }
+	require.True(t, f.view.Log.Current.IsWriteQuorum(isNew))
+	require.Len(t, f.view.Log.Intermediate, 1, "a set that has a quorum is kept until it is stored")
 }
 
-func TestLogNodesAreNotChosenByTheReportsOfDeadProcesses(t *testing.T) {
+func TestAbandonedLogNodesAreReplacedByThoseThatWork(t *testing.T) {
 	f := newLoggingFleet(t, 4, 1)
 	f.stopNodes(1, 2, 3)
-	f.addNodes(newRackedRegistrations(5, 1)[4:])
-	f.runFor(time.Second)
+	f.runFor(5 * time.Second)
 	require.Equal(t, 1, f.logChangeCount)
+	f.view.Log.AbandonedAt = f.view.Log.StoredIndex + 1
+	f.runFor(time.Second)
+	require.Equal(t, []int{4}, f.listLogNodes())
+	require.Equal(t, 2, f.logChangeCount)
 }
 
 func TestSmallClusterKeepsALogNodeUntilItIsDead(t *testing.T) {

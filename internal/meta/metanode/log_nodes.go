@@ -32,6 +32,7 @@ func BuildLogView(applied *index.Index, commits *commit.Core) *controller.LogVie
 
 // ProposeLogNodes implements controller.Cluster.
 func (n *leaderTerm) ProposeLogNodes(ctx context.Context, command *indexcmd.SetLogNodes) error {
+	command.FirstEpoch = n.commits.DrawFirstEpoch()
 	_, err := n.client.Commit(ctx, indexcmd.Command{SetLogNodes: command})
 	return err
 }

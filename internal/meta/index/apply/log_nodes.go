@@ -16,15 +16,14 @@ func (t *Transaction) setLogNodes(command *indexcmd.SetLogNodes) error {
 		return model.Errorf(model.CodeInvalidArgument, "the %d log nodes contain no write quorum of size %d",
 			len(command.Nodes.Nodes), command.Nodes.QuorumSize)
 	}
-	t.storeLogNodes(indexcmd.LogNodes{
-		Current: command.Nodes, ChangedAt: t.batch.index,
-		Former: t.LogNodes.Current, FormerChangedAt: t.LogNodes.ChangedAt,
-	})
+	t.storeLogNodes(t.LogNodes.BuildSuccessor(command, t.batch.index))
 	return nil
 }
 
-func (t *Transaction) resetLogNodes(command *indexcmd.ResetLogNodes) {
-	t.storeLogNodes(indexcmd.LogNodes{})
+func (t *Transaction) abandonLogNodes(command *indexcmd.AbandonLogNodes) {
+	logNodes := t.LogNodes
+	logNodes.AbandonedAt = t.batch.index
+	t.storeLogNodes(logNodes)
 	if command.MayHaveLostChanges {
 		t.Settings.PossibleLossAt, t.Settings.MayLackDisks = max(t.batch.time, 1), true
 		t.Settings.CollectionEnabled = false

@@ -286,8 +286,8 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		t.updateGateways(command.UpdateGateways)
 	case command.SetLogNodes != nil && t.Format >= model.Format5:
 		err = t.setLogNodes(command.SetLogNodes)
-	case command.ResetLogNodes != nil && t.Format >= model.Format5:
-		t.resetLogNodes(command.ResetLogNodes)
+	case command.AbandonLogNodes != nil && t.Format >= model.Format5:
+		t.abandonLogNodes(command.AbandonLogNodes)
 	case command.Maintenance != nil:
 		err = t.applyMaintenance(command.Maintenance)
 	case command.UpgradeFormat != 0:
