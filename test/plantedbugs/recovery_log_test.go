@@ -45,9 +45,11 @@ var recoveryLogBugs = []bug{
 
 	// Changes of the set.
 	{"unstored set is forgotten", "cluster/indexcmd/log_nodes.go", "case command.KeepsEarlierSets:", "case false:",
-		checkUnitTest("meta/commit", "TestRandomSchedulesKeepEveryShownEntry")},
-	{"frame skips an intermediate set", "meta/commit/frames.go", "min(lastIndex, changes[1].Index)",
-		"min(lastIndex, logNodes.ChangedAt)", checkProtocol(lostEntry)},
+		checkProtocol(lostEntry)},
+	{"first set needs a seal", "meta/commit/leadership.go", "logNodes.FirstEpoch != 0 &&", "false &&",
+		checkUnitTest("meta/commit", "TestFirstSetNeedsOnlyAWriteQuorum")},
+	{"next set does not repeat the entries", "meta/commit/frames.go", "w.cursor, w.leftAt = w.stored, sets[1].Index",
+		"w.stored, w.cursor = header.Last, header.Last", checkSeeds("I8|P1")},
 	{"seal is below the first epoch", searchPath, "max(s.round.highestEpoch, s.config.KnownEpoch)",
 		"s.round.highestEpoch", checkUnitTest("meta/commit", "TestFirstEpochYieldsToASeal")},
 	{"witness replaces the first frame", "meta/commit/witnesses.go", "if hasJoined(node) {\n\t\t\treturn true",

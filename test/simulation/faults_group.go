@@ -169,6 +169,12 @@ func (s *simulation) reserveTailLoss(destroyed *dataNode) bool {
 		return node.Address != destroyed.name && !s.oracle.isLost(node) &&
 			s.findDataNode(node.Address).disk.tail == node.Tail
 	}
+	for _, header := range s.oracle.lastHeaders {
+		isCovered := header.Last.Index <= s.oracle.storedHeader.NewestSegment.Last.Index
+		if !isCovered && !header.Nodes.IsSealQuorum(survives) {
+			return false // The node may have the only copy of a frame of an earlier set.
+		}
+	}
 	sets := []recoverylog.NodeSet{s.oracle.storedHeader.Nodes, s.oracle.storedHeader.NextNodes}
 	for _, node := range s.metaNodes {
 		if node.running != nil {

@@ -30,6 +30,8 @@ type logTree struct {
 	frames []*frameCopies
 	// storedHeader belongs to the last frame that was stored.
 	storedHeader recoverylog.FrameHeader
+	// lastHeaders has the last stored frame of each set that has stored one, in the order of the log.
+	lastHeaders []*recoverylog.FrameHeader
 	// gapEnd is the highest index at which a frame was sent that skips entries.
 	gapEnd uint64
 	// tails holds the last tail file that each data node has opened.
@@ -193,6 +195,8 @@ func (o *oracle) storeFrame(header *recoverylog.FrameHeader) {
 				header.Epoch, last.id.Index, o.stored.id.Index)
 		}
 		o.storedHeader = *header
+		o.lastHeaders = append(slices.DeleteFunc(o.lastHeaders,
+			func(other *recoverylog.FrameHeader) bool { return other.Nodes.Equal(header.Nodes) }), header)
 	}
 	if last.id.Index > o.stored.id.Index {
 		o.stored = last

@@ -56,8 +56,8 @@ type selection struct {
 	chosen, others []*Candidate
 	// counts holds the number of chosen nodes in each domain.
 	counts [ring.LevelCount]map[ring.DomainID]int
-	// scarceLevel, unless it is ring.LevelCount, has three domains only if nodes that are not good count. Their
-	// positions are then kept, because the quorums would otherwise fall to a narrower level.
+	// scarceLevel, unless it is ring.LevelCount, has three domains, or two zones, only if nodes that are not good
+	// count. Their positions are then kept, because the quorums would otherwise fall to a narrower level.
 	scarceLevel ring.Level
 }
 
@@ -68,6 +68,7 @@ func Choose(candidates []Candidate, replicaCount int) recoverylog.NodeSet {
 	for level := range s.counts {
 		s.counts[level] = map[ring.DomainID]int{}
 	}
+	candidates = removeLostZone(candidates, replicaCount)
 	var regular, good []*Candidate
 	for index := range candidates {
 		candidate := &candidates[index]
@@ -80,6 +81,9 @@ func Choose(candidates []Candidate, replicaCount int) recoverylog.NodeSet {
 	}
 	if level := findDomainLevel(regular); !hasEnoughDomains(good, level) {
 		s.scarceLevel = level
+	}
+	if len(listZones(regular)) == 2 && len(listZones(good)) == 1 {
+		s.scarceLevel = ring.LevelZone // A zone that has just returned gets its positions back at once.
 	}
 	size := min(max(len(regular), replicaCount), nodesPerReplica*replicaCount, len(candidates))
 	for _, candidate := range regular {
@@ -100,6 +104,38 @@ func Choose(candidates []Candidate, replicaCount int) recoverylog.NodeSet {
 		s.addCandidate(member)
 	}
 	return buildNodeSet(s.chosen, replicaCount)
+}
+
+// removeLostZone drops the absent nodes if they are all of one of two zones, and the other has replicaCount nodes that
+// work. That zone alone is a write quorum, so no cold start could end while it stays in the set.
+func removeLostZone(candidates []Candidate, replicaCount int) []Candidate {
+	var regular, working []*Candidate
+	for index := range candidates {
+		if candidate := &candidates[index]; !candidate.isFiller() {
+			if regular = append(regular, candidate); candidate.Fitness < FitnessAbsent {
+				working = append(working, candidate)
+			}
+		}
+	}
+	workingZones := listZones(working)
+	if len(listZones(regular)) != 2 || len(workingZones) != 1 || len(working) < replicaCount {
+		return candidates
+	}
+	return slices.DeleteFunc(slices.Clone(candidates), func(candidate Candidate) bool {
+		return candidate.Fitness == FitnessAbsent && candidate.Path[ring.LevelZone] != workingZones[0]
+	})
+}
+
+// listZones returns nil if a candidate has no zone.
+func listZones(candidates []*Candidate) (zones []ring.DomainID) {
+	for _, candidate := range candidates {
+		if zone := candidate.Path[ring.LevelZone]; zone == ring.UnknownZone {
+			return nil
+		} else if !slices.Contains(zones, zone) {
+			zones = append(zones, zone)
+		}
+	}
+	return zones
 }
 
 func (s *selection) addCandidate(candidate *Candidate) {

@@ -97,6 +97,27 @@ func TestSmallSetDropsOnlyDeadAndLeavingNodesAboveTheReplicaCount(t *testing.T) 
 	require.Equal(t, 1, countMembers(candidates, func(c Candidate) bool { return c.Fitness == FitnessDead }))
 }
 
+func TestSetLeavesALostOneOfTwoZonesUntilItReturns(t *testing.T) {
+	for _, nodeCount := range []int{6, 12, 48} {
+		isLost := func(c Candidate) bool { return c.Path[ring.LevelZone] == 1 }
+		_, candidates := commitChoice(buildCandidates(2, 6, nodeCount, nodeCount))
+		var returned []Candidate
+		for index, candidate := range candidates {
+			if isLost(candidate) {
+				candidate.IsInSet, candidate.Fitness = false, FitnessDoubtful
+				returned, candidates[index].Fitness = append(returned, candidate), FitnessAbsent
+			}
+		}
+		candidates = slices.DeleteFunc(candidates, func(c Candidate) bool { return isLost(c) && !c.IsInSet })
+		set, candidates := commitChoice(candidates)
+		require.Len(t, set.Nodes, min(nodeCount/2, 12))
+		require.Zero(t, countMembers(candidates, isLost))
+
+		_, candidates = commitChoice(append(candidates, returned...))
+		require.Equal(t, min(nodeCount/2, 6), countMembers(candidates, isLost))
+	}
+}
+
 func TestChoiceSettlesWithoutAChangeOfTheNodes(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
