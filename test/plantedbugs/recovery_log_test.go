@@ -49,11 +49,13 @@ var recoveryLogBugs = []bug{
 	{"first set needs a seal", "meta/commit/leadership.go", "logNodes.FirstEpoch != 0 &&", "false &&",
 		checkUnitTest("meta/commit", "TestFirstSetNeedsOnlyAWriteQuorum")},
 	{"next set does not repeat the entries", "meta/commit/frames.go", "w.cursor, w.leftAt = w.stored, sets[1].Index",
-		"w.stored, w.cursor = header.Last, header.Last", checkSeeds("I8|P1")},
+		"w.stored, w.cursor = header.Last, header.Last",
+		checkUnitTest("meta/commit", "TestConfirmationAcknowledgesNothingBeforeTheNewSetHasEveryEntry")},
 	{"seal is below the first epoch", searchPath, "max(s.round.highestEpoch, s.config.KnownEpoch)",
 		"s.round.highestEpoch", checkUnitTest("meta/commit", "TestFirstEpochYieldsToASeal")},
 	{"witness replaces the first frame", "meta/commit/witnesses.go", "if hasJoined(node) {\n\t\t\treturn true",
-		"if hasJoined(node) {\nreturn false", checkSeeds("before the first log nodes were chosen")},
+		"if hasJoined(node) {\nreturn false",
+		check{[]string{"./test/simulation", "-run", "^TestSchedules$/commit-before-log-nodes"}, "before the first log"}},
 
 	// Responses that depend on an entry above the stored index.
 	{"commit is answered before it is stored", "meta/commit/commits.go", "case request.IsInternal:", "case true:",

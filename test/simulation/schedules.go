@@ -37,6 +37,7 @@ func ListSchedules() []Scenario {
 		{"restore-on-stalled-disk", (*simulation).runRestoreOnStalledDisk},
 		{"former-group-confirms-cache", (*simulation).runFormerGroupConfirmsCache},
 		{"write-below-floor", (*simulation).runWriteBelowFloor},
+		{"commit-before-log-nodes", (*simulation).runCommitBeforeLogNodes},
 		{"forgotten-result", (*simulation).runForgottenResult},
 	}
 }

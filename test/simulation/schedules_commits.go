@@ -86,3 +86,17 @@ func (s *simulation) runWriteBelowFloor() {
 	s.runUntil(stallEnd + settleTime)
 	requireState(s.result.PathCounts[pathLateWrite] > 0, "a write completes below the floor")
 }
+
+// runCommitBeforeLogNodes: a client commits while the data nodes of a new cluster join. Nothing may be acknowledged
+// between the first registration and the first frame (I8).
+func (s *simulation) runCommitBeforeLogNodes() {
+	s.startProcesses()
+	for deadline := s.now + phaseTimeout; s.checkLogNodes() != nil; s.runUntil(s.now + auditStep) {
+		requireState(s.now < deadline, "the leader chooses log nodes")
+		if leader := s.findLeader(); leader != nil {
+			s.operator.ObserveState(leader.getView().State)
+			_ = s.commitAsOperator(indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{}}) // It may be refused.
+		}
+	}
+	s.createBucket()
+}

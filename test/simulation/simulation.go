@@ -204,6 +204,11 @@ func (s *simulation) addMetaNode() *metaNode {
 }
 
 func (s *simulation) formCluster() {
+	s.startProcesses()
+	s.createBucket()
+}
+
+func (s *simulation) startProcesses() {
 	s.writeTrace("%+v", s.parameters)
 	var reports []wire.MemberReport
 	for range s.memberCount {
@@ -230,11 +235,14 @@ func (s *simulation) formCluster() {
 	for number := range gatewayCount {
 		s.gateways = append(s.gateways, s.addHost(fmt.Sprint("gateway-", number+1)))
 	}
+	s.operator = newGateway(s.startProcess(s.addHost("operator")))
+}
+
+func (s *simulation) createBucket() {
 	bucket := &model.Bucket{Name: bucketName}
 	if s.isVersioned {
 		bucket.Versioning = model.VersioningEnabled
 	}
-	s.operator = newGateway(s.startProcess(s.addHost("operator")))
 	s.waitUntil(s.checkMembers)
 	s.waitUntil(s.checkLogNodes)
 	s.runOperatorTask(func() error {
