@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"photostore/internal/base/wait"
@@ -65,6 +66,7 @@ type restoreCommand struct {
 	Directory            string   `arg:"" optional:"" type:"path" help:"A backup, on the host of the first --meta node. Without it, the data nodes provide everything."`
 	RecoveryKey          string   `type:"existingfile" placeholder:"FILE" help:"The recovery key, if the backup is encrypted."`
 	FormerMembersStopped bool     `help:"State that the members of the lost group that do not answer will stay stopped."`
+	GiveUpSilentNodes    bool     `help:"Continue although so many data nodes do not answer that they may hold later changes. Those are then lost."`
 	AcceptLoss           bool     `help:"The last resort if the recovery log has a gap: restore only the backup, or the log before the gap. Later changes are lost, and the cluster stays closed."`
 	Open                 bool     `help:"With --accept-loss, let clients in at once, although revoked access keys and outdated ACLs may be valid again."`
 	Until                pastTime `placeholder:"TIME" help:"Return every object to its state at this time, by new commits. It needs the directory of backup --follow, and takes a time such as 2027-01-08T14:05:00Z or 90m for 90 minutes ago."`
@@ -97,7 +99,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	request := &wire.RestoreRequest{
 		Addresses: c.Meta, Directory: cmp.Or(c.Revert, c.Directory), RecoveryKey: wire.SecretText(recoveryKeyText),
 		AcceptsLoss: c.AcceptLoss, AreFormerMembersStopped: c.FormerMembersStopped,
-		Cluster: model.ClusterID(c.ClusterID),
+		Cluster: model.ClusterID(c.ClusterID), GivesUpSilentNodes: c.GiveUpSilentNodes,
 	}
 	switch {
 	case c.isRewind():
@@ -147,30 +149,57 @@ func (c *restoreCommand) callRestore(
 	return consensus.CallStartingNode(ctx, transport, method, c.Meta[0], request, nodeStartTimeout)
 }
 
-func (c *restoreCommand) waitUntilRestoredClusterServes(ctx context.Context) error {
+// waitForRestoredCluster returns once the cluster serves, with the reasons why its index may lack acknowledged changes.
+func (c *restoreCommand) waitForRestoredCluster(
+	ctx context.Context, response *wire.RestoreResponse,
+) (doubts []string, _ error) {
 	client, err := c.connect()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer client.Close()
-	if _, err := waitForDataNodes(ctx, client); err != nil {
-		return fmt.Errorf("the index is restored, but: %w", err)
+	status, err := waitForDataNodes(ctx, client)
+	if err != nil {
+		return nil, fmt.Errorf("the index is restored, but: %w", err)
 	}
-	return nil
+	if status.Settings.HasPossibleLoss {
+		doubts = append(doubts, "`photostore member confirm` has ended a cold start of the lost group")
+	}
+	if len(response.DoubtfulNodes) > 0 {
+		doubts = append(doubts, strings.Join(response.DoubtfulNodes, ", ")+" did not answer")
+	}
+	return doubts, nil
+}
+
+func describeRestoredIndex(logIndex model.LogIndex, doubts []string) string {
+	if len(doubts) == 0 {
+		return fmt.Sprintf("Restored the exact index at log entry %d", logIndex)
+	}
+	return fmt.Sprintf("Restored the index at log entry %d", logIndex)
+}
+
+func describeDoubts(doubts []string) string {
+	if len(doubts) == 0 {
+		return "It has every acknowledged change"
+	}
+	return "It may lack acknowledged changes, because " + strings.Join(doubts, ", and ")
 }
 
 func (c *restoreCommand) reportExactRestore(ctx context.Context, response *wire.RestoreResponse) error {
-	if err := c.waitUntilRestoredClusterServes(ctx); err != nil {
-		return err
-	}
+	doubts, err := c.waitForRestoredCluster(ctx, response)
 	switch {
+	case err != nil:
+		return err
 	case c.JSON:
-		return printJSON(map[string]any{"exact": true, "repeated": response.IsRepeated, "log_index": response.LogIndex})
+		// A repetition does not know whether the first run needed the flag.
+		isExact := len(doubts) == 0 && (!response.IsRepeated || !c.GiveUpSilentNodes)
+		return printJSON(
+			map[string]any{"exact": isExact, "repeated": response.IsRepeated, "log_index": response.LogIndex})
 	case response.IsRepeated:
 		fmt.Println("An earlier restore has created this metadata group, and it serves. Nothing was changed.")
 	default:
-		fmt.Printf("Restored the exact index at log entry %d on %d metadata nodes. "+
-			"It has every acknowledged change, and the cluster serves.\n", response.LogIndex, len(c.Meta))
+		fmt.Printf("%s on %d metadata nodes, and the cluster serves. %s.\n",
+			describeRestoredIndex(response.LogIndex, doubts), len(c.Meta), describeDoubts(doubts))
 	}
 	return nil
 }

@@ -41,14 +41,15 @@ func (c *restoreCommand) rehearseRestore(
 	printProgress := newProgressPrinter()
 	source := restore.Source{
 		AcceptsLoss: c.AcceptLoss, Transport: transport, CheckCluster: credentials.CheckCluster,
-		ListDisks:  func() []wire.DiskAnnouncement { return known.Load().Disks },
-		OnProgress: func(description string) { printProgress("%s", description) },
+		GivesUpSilentNodes: c.GiveUpSilentNodes,
+		ListDisks:          func() []wire.DiskAnnouncement { return known.Load().Disks },
+		OnProgress:         func(description string) { printProgress("%s", description) },
 	}
 	var report rehearsalReport
 	config := index.Config{Directory: scratchDirectory}
-	err = source.UseIndex(ctx, config, func(rebuilt *index.Index, _ bool) (err error) {
-		report.LogIndex = rebuilt.GetPosition().Index
-		report.Checksum, err = rebuilt.ComputeRowChecksum(ctx)
+	err = source.UseIndex(ctx, config, func(rebuilt restore.Result) (err error) {
+		report.LogIndex = rebuilt.Index.GetPosition().Index
+		report.Checksum, err = rebuilt.Index.ComputeRowChecksum(ctx)
 		return err
 	})
 	if err != nil {

@@ -59,8 +59,11 @@ func (c *restoreCommand) restoreLostIndex(
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Restored the exact index at log entry %d.\n", response.LogIndex)
-	return c.waitUntilRestoredClusterServes(ctx)
+	doubts, err := c.waitForRestoredCluster(ctx, response)
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "%s. %s.\n", describeRestoredIndex(response.LogIndex, doubts), describeDoubts(doubts))
+	}
+	return err
 }
 
 func (c *restoreCommand) rewindObjects(ctx context.Context, recoveryKey *archive.RecoveryKey) error {

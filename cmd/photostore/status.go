@@ -107,7 +107,7 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 		fmt.Fprintf(table, "Log nodes\t%s\n", formatLogNodes(status.LogNodes))
 	}
 	fmt.Fprintf(table, "Recovery\t%s\n", selectText(status.IsRecoverable, "the data nodes can restore the exact index",
-		selectText(status.HasRecoveryGap, "the recovery log has a gap", "not yet recoverable")))
+		selectText(status.HasRecoveryGap, "the recovery log has a gap", "not recoverable now")))
 	if backup := status.Backup; backup != nil {
 		age := time.Duration(backup.AgeSeconds) * time.Second
 		fmt.Fprintf(table, "Backup\t%s\n", selectText(backup.Exists, fmt.Sprint(age, " old"), "none"))

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,8 +36,9 @@ func (c *Cluster) WaitUntilArchived(directory string) {
 		require.NoError(c.t, err)
 		var stored struct {
 			Record struct {
-				Group    uint64         `json:"group,string"`
-				EndIndex model.LogIndex `json:"end_index"`
+				Group       uint64         `json:"group,string"`
+				EndIndex    model.LogIndex `json:"end_index"`
+				LaterGroups []uint64       `json:"later_groups"`
 			}
 		}
 		if len(checkpoints) > 0 {
@@ -44,7 +46,8 @@ func (c *Cluster) WaitUntilArchived(directory string) {
 			require.NoError(c.t, err)
 			require.NoError(c.t, json.Unmarshal(encoded, &stored))
 		}
-		if stored.Record.Group != expected.Group || stored.Record.EndIndex < expected.Index {
+		groups := append(stored.Record.LaterGroups, stored.Record.Group)
+		if !slices.Contains(groups, expected.Group) || stored.Record.EndIndex < expected.Index {
 			return fmt.Errorf("the archive ends at %+v, expected %+v", stored.Record, expected)
 		}
 		return nil

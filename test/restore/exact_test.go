@@ -22,7 +22,6 @@ import (
 	"photostore/internal/meta/index"
 	"photostore/test/harness"
 	"photostore/test/history"
-	"photostore/test/knownbug"
 )
 
 // recoverableCluster has one gateway without a cache, and a bucket with versioning.
@@ -336,29 +335,29 @@ func TestGapIsRefusedUnlessTheLossIsAccepted(t *testing.T) {
 	c.restoreAndCompare(expected)
 }
 
-func TestKnownBugMemberFromBeforeARestoreDoesNotRejoin(t *testing.T) {
-	const rejoinTimeout = 10 * time.Second
+func TestMemberFromBeforeARestoreRejoins(t *testing.T) {
 	c := startRecoverableCluster(t, harness.Options{DataNodeCount: 3})
-	c.Kill("meta-3")
-	oldDisk := c.SnapshotDisk("meta-3")
-	c.WipeMetadata()
-	c.Run("restore")
 	checkSafety := func(status *statusapi.Status) error {
 		if status.Safety != statusapi.SafetySafe {
 			return fmt.Errorf("the cluster is %s, with the members %+v", status.Safety, status.MetaNodes)
 		}
 		return nil
 	}
-	c.WaitForStatus(checkSafety)
-
-	c.RollBackDisk("meta-3", oldDisk)
-	c.Start("meta-3")
-	time.Sleep(rejoinTimeout)
-	violation := checkSafety(c.GetStatus())
-
-	// On an empty directory, the same node rejoins.
-	c.Wipe("meta-3")
-	c.Start("meta-3")
-	c.WaitForStatus(checkSafety)
-	knownbug.ExpectFailure(t, violation)
+	// The second group stores no checkpoint, so only the data nodes tell the third of it.
+	var oldDisks []string
+	for range 2 {
+		c.Kill("meta-3")
+		oldDisks = append(oldDisks, c.SnapshotDisk("meta-3"))
+		c.WipeMetadata()
+		c.Run("restore")
+		c.WaitForStatus(checkSafety)
+	}
+	for position, oldDisk := range oldDisks {
+		c.RollBackDisk("meta-3", oldDisk)
+		c.photos.PutRandomObject(fmt.Sprint("photo", position), 100)
+		c.Start("meta-3")
+		c.WaitForReadiness("meta-3")
+		c.WaitForStatus(checkSafety)
+	}
+	c.Run("member", "verify")
 }

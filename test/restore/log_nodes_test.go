@@ -1,21 +1,17 @@
 package restore
 
 import (
-	"errors"
-	"net/http"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/cluster/wire"
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 // One SSD can hold both the index and the log directories, so that only the hard disks know of the later changes.
@@ -108,7 +104,7 @@ func startForkedCluster(t *testing.T) (c *recoverableCluster, informed []string,
 	c.Start(slices.Concat(uninformed, []string{"meta-1", "gateway-1"})...)
 	c.WaitForReadiness("meta-1")
 	c.Run("member", "confirm")
-	c.WaitUntilRecoverable()
+	c.waitForLogNodes(uninformed)
 	// The new branch becomes longer than the lost one.
 	for range 30 {
 		harness.WaitUntil(t, func() error { return c.photos.DeleteObject(t.Context(), "absent") })
@@ -120,43 +116,80 @@ func TestRestoreRefusesALogThatForkedAtAWrongConfirmation(t *testing.T) {
 	c, informed, later := startForkedCluster(t)
 	c.WipeMetadata()
 	c.Start(informed...)
-	time.Sleep(wire.AnnouncementDelay)
 
 	require.Contains(t, c.TryRun("restore").Stderr, "went on from an older index")
 	c.restoreWithLoss()
 	c.requireSalvagedObject("later", later)
 }
 
-// The restore compares the witnesses only with the entries that it replays.
-func TestKnownBugRestoreMissesAForkBeforeTheCheckpoint(t *testing.T) {
+func TestRestoreRefusesAForkBeforeTheCheckpoint(t *testing.T) {
 	c, informed, _ := startForkedCluster(t)
 	c.replaceCheckpoint()
 	c.replaceCheckpoint() // It begins only once a segment names the first, so a restore uses no earlier checkpoint.
 	c.WipeMetadata()
 	c.Start(informed...)
-	time.Sleep(wire.AnnouncementDelay)
-
-	var violation error
-	if result := c.TryRun("restore"); !strings.Contains(result.Stderr, "went on from an older index") {
-		require.Contains(t, result.Stdout, "Restored the exact index", result.Stderr)
-		_, err := c.photos.Client.HeadObject(t.Context(),
-			&s3.HeadObjectInput{Bucket: &c.photos.Name, Key: new("later")})
-		require.Equal(t, http.StatusNotFound, harness.GetHTTPStatus(err), "%v", err)
-		violation = errors.New("the restore reports an exact index that lacks an acknowledged object")
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.Contains(t, c.TryRun("restore").Stderr, "went on from an older index")
 }
 
-func TestKnownBugStatusIsRecoverableWhileEveryDataNodeIsDown(t *testing.T) {
+func TestIndexIsNotExactAfterAConfirmation(t *testing.T) {
+	c, _, _ := startForkedCluster(t)
+	c.replaceCheckpoint()
+	c.replaceCheckpoint()
+	c.WipeMetadata()
+	report := c.Run("restore", "--give-up-silent-nodes")
+	require.NotContains(t, report, "exact")
+	require.Contains(t, report, "It may lack acknowledged changes, because `photostore member confirm`")
+	require.Contains(t, report, "data-1, data-2, data-3 did not answer")
+	require.Contains(t, c.Run("restore", "--json"), `"exact": false`)
+}
+
+func TestRestoreRefusesLogNodesThatTheLogHasLeft(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 6, RepairDelay: time.Second})
+	former, later := []string{"data-1", "data-2", "data-3"}, []string{"data-4", "data-5", "data-6"}
+	c.Kill(later...)
+	c.waitForLogNodes(former)
+	c.Kill(former...)
+	c.Start(later...)
+	c.waitForLogNodes(later)
+	content := c.photos.PutRandomObject("later", 100)
+	c.Kill(later...)
+	c.WipeMetadata()
+	c.Start(former...)
+	require.Contains(t, c.TryRun("restore").Stderr, "may end later on the silent data nodes (data-4, data-5, data-6)")
+
+	// The refusal has sealed nothing, so the true end still outranks the early one.
+	c.Start(later...)
+	require.Contains(t, c.Run("restore"), "Restored the exact index")
+	c.photos.RequireObject("later", content)
+}
+
+// waitForLogNodes returns once the log has moved to the nodes in expected, and uploads are possible.
+func (c *recoverableCluster) waitForLogNodes(expected []string) {
+	c.WaitForStatus(func(status *statusapi.Status) error {
+		var names []string
+		for _, node := range status.LogNodes.Nodes {
+			names = append(names, node.Name)
+		}
+		if !slices.Equal(names, expected) || status.LogNodes.IsChanging || status.Partitions.Writable == 0 {
+			return fmt.Errorf("the log nodes are %+v, expected %v", status.LogNodes, expected)
+		}
+		return nil
+	})
+}
+
+func TestStatusIsRecoverableOnlyWhileARestoreHasItsDataNodes(t *testing.T) {
 	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, RepairDelay: time.Hour})
+	c.WaitUntilSettled()
 	dataNodes := c.ListNames(harness.RoleData)
-	c.Kill(dataNodes...)
-	for _, name := range dataNodes {
+	for killedCount, name := range dataNodes {
+		c.Kill(name)
 		c.WaitForState(name, "down")
+		if killedCount == 0 {
+			c.WaitUntilRecoverable()
+		} else {
+			require.False(t, c.GetStatus().IsRecoverable)
+		}
 	}
-	var violation error
-	if c.GetStatus().IsRecoverable {
-		violation = errors.New("the status is recoverable although no blob of the recovery log is readable")
-	}
-	knownbug.ExpectFailure(t, violation)
+	c.Start(dataNodes...)
+	c.WaitUntilRecoverable()
 }

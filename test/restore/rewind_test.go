@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,7 +18,6 @@ import (
 
 	"photostore/internal/ops/rewind"
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 // markTime returns a flag for a time between the earlier and the later requests.
@@ -261,24 +259,30 @@ func TestRestoreUntilRefusesATimeThatTheArchiveDoesNotReach(t *testing.T) {
 	c.bucket.RequireObject("photo", content)
 }
 
-// The recovery log has every entry since the end of the archive, but the follower starts a new chain in a new group.
-func TestKnownBugArchiveHasAGapAfterAnExactRestore(t *testing.T) {
+func TestArchiveContinuesThroughAnExactRestore(t *testing.T) {
 	t.Parallel()
 	c := startArchivedCluster(t, 1)
 	c.WaitUntilRecoverable()
 	c.stopFollower()
-	c.bucket.PutRandomObject("photo", 100)
-	until := markTime()
+	first := c.bucket.PutRandomObject("photo", 100)
+	beforeRestore := markTime()
 	c.WipeMetadata()
 	c.Run("restore")
 	c.startFollower()
 	c.WaitUntilArchived(c.directory)
+	// The follower keeps running through the second restore.
+	c.WipeMetadata()
+	c.Run("restore")
+	second := c.bucket.PutRandomObject("photo", 100)
+	afterRestore := markTime()
+	c.bucket.PutRandomObject("photo", 100)
+	c.WaitUntilArchived(c.directory)
 
-	var violation error
-	result := c.TryRun("restore", c.directory, "--recovery-key", c.recoveryKey, until, "--dry-run")
-	if result.ExitCode != 0 {
-		require.Contains(t, result.Stderr, "the archived log ends at")
-		violation = errors.New(result.Stderr)
-	}
-	knownbug.ExpectFailure(t, violation)
+	chains, err := filepath.Glob(filepath.Join(c.directory, "chain-*"))
+	require.NoError(t, err)
+	require.Len(t, chains, 1)
+	c.Run("restore", c.directory, "--recovery-key", c.recoveryKey, afterRestore)
+	c.bucket.RequireObject("photo", second)
+	c.Run("restore", c.directory, "--recovery-key", c.recoveryKey, beforeRestore)
+	c.bucket.RequireObject("photo", first)
 }

@@ -17,6 +17,7 @@ import (
 	"photostore/internal/meta/consensus/replica"
 	"photostore/internal/meta/index"
 	"photostore/internal/meta/logchain"
+	"photostore/internal/meta/logclient"
 )
 
 // searchTimeout is shorter than in production, so that a run repeats more restores.
@@ -30,8 +31,13 @@ func (m *metaProcess) restoreIndex(members []*metaNode) error {
 	if _, err := m.collectRestoreTargets(members); err != nil {
 		return err
 	}
+	newest, err := m.findNewestFrame()
+	if err != nil {
+		return err
+	}
 	search := commit.NewSearch(commit.SearchConfig{
-		Cluster: clusterID, Network: m.startLogCall, ReadClock: m.readMonotonicClock, Random: m.random,
+		ListLaterSets: logclient.Finder{Newest: newest}.ListLaterSets,
+		Cluster:       clusterID, Network: m.startLogCall, ReadClock: m.readMonotonicClock, Random: m.random,
 		ListAddresses: m.listDataAddresses, ListKeys: func() []model.DataKey { return []model.DataKey{dataKey} },
 	})
 	if err := m.advanceSearch(search, commit.PhaseFound); err != nil {
@@ -48,7 +54,8 @@ func (m *metaProcess) restoreIndex(members []*metaNode) error {
 	end := search.GetEnd()
 	m.oracle.checkEndOfLog(end.Last, storedBefore)
 	m.drawInterruption()
-	if err := m.stageIndex(end); err != nil {
+	restored, err := m.stageIndex(end)
+	if err != nil {
 		return err
 	}
 	m.drawInterruption()
@@ -63,13 +70,39 @@ func (m *metaProcess) restoreIndex(members []*metaNode) error {
 	if err != nil {
 		return err
 	}
-	record, err := m.core.BeginContinuation(reports[1:], end.Last)
+	record, err := m.core.BeginContinuation(reports[1:], restored)
 	if err == nil {
 		requireSuccess(m.storage.ContinueLineage(record), "store the restored index")
 		m.completeBootstrap(record)
 		m.countPath(pathRestored)
 	}
 	return err
+}
+
+// findNewestFrame asks every data node, and fails if too many are silent. The oracle's map replaces the rebuilt one.
+func (m *metaProcess) findNewestFrame() (newest *recoverylog.FrameHeader, _ error) {
+	hasAnswered, pendingCount := map[model.DiskID]bool{}, len(m.dataNodes)
+	for _, node := range m.dataNodes {
+		request := &wire.SealTailRequest{Cluster: clusterID}
+		m.startLogCall(commit.Call{Address: node.name, Request: request, Done: func(response any, err error) {
+			if pendingCount--; err != nil || node.running == nil {
+				return
+			}
+			hasAnswered[node.running.registration.Disk] = true
+			if frame := response.(*wire.TailState).Newest; frame.Outranks(newest) {
+				newest = frame
+			}
+		}})
+	}
+	for deadline := m.now + probeTimeout; pendingCount > 0 && m.now < deadline; {
+		m.sleep(commit.TickInterval)
+	}
+	names := logchain.ListDoubtfulNodes(m.oracle.reference.GetMap(),
+		func(id model.DiskID) bool { return hasAnswered[id] })
+	if names != nil {
+		return nil, fmt.Errorf("the log may end later on %v", names)
+	}
+	return newest, nil
 }
 
 // drawInterruption lets time pass, and may cut the power.
@@ -139,7 +172,7 @@ func (m *metaProcess) checkFormerMembers(addresses []string) error {
 }
 
 // stageIndex replays the log after the checkpoint to which end leads, and writes the result to the staged directory.
-func (m *metaProcess) stageIndex(end *recoverylog.FrameHeader) error {
+func (m *metaProcess) stageIndex(end *recoverylog.FrameHeader) (restored replica.Record, _ error) {
 	var checkpoint recoverylog.CheckpointRef
 	var entries []model.LogEntry
 	err := m.readRecoveryLog(func(ctx context.Context, reader *logchain.Reader) error {
@@ -150,10 +183,10 @@ func (m *metaProcess) stageIndex(end *recoverylog.FrameHeader) error {
 		return err
 	})
 	if err != nil {
-		return err
+		return restored, err
 	}
 	if m.countCopies(checkpoint.Manifest.Blobs[0].ID, false) == 0 {
-		return fmt.Errorf("no disk has the checkpoint at entry %d", checkpoint.Applied.Index)
+		return restored, fmt.Errorf("no disk has the checkpoint at entry %d", checkpoint.Applied.Index)
 	}
 	if checkpoint.Applied.Index < end.NewestSegment.Last.Index {
 		m.countPath(pathSegmentReplayed)
@@ -169,9 +202,11 @@ func (m *metaProcess) stageIndex(end *recoverylog.FrameHeader) error {
 	}
 	_, err = rebuilt.Checkpoint(checkpointDirectory)
 	requireSuccess(err, "copy the rebuilt index")
+	restored, err = replica.DecodeRecord(rebuilt.GetPosition())
+	requireSuccess(err, "decode the rebuilt record")
 	m.stageFiles(files)
 	m.oracle.checkRebuiltIndex(rebuilt, end.Last)
-	return rebuilt.Close()
+	return restored, rebuilt.Close()
 }
 
 // discardStates empties the members that hold a state first, since they would contact the others again.

@@ -33,6 +33,13 @@ var (
 	ErrOtherHistory = errors.New("the index was restored, and its log does not continue the followed one")
 )
 
+// NewGroupError is an ErrOtherHistory after which the caller may read on from the same entry in Group.
+type NewGroupError struct{ Group uint64 }
+
+func (e NewGroupError) Error() string { return "an exact restore has continued the log in a new group" }
+
+func (e NewGroupError) Unwrap() error { return ErrOtherHistory }
+
 // Page is a run of consecutive entries, which may be empty.
 type Page struct {
 	Entries []model.LogEntry
@@ -96,6 +103,8 @@ func (r *Reader) readFromMember(ctx context.Context, address string, position mo
 	switch {
 	case err != nil:
 		return Page{}, err
+	case page.ContinuingGroup != 0:
+		return Page{}, NewGroupError{Group: page.ContinuingGroup}
 	case page.IsOtherHistory:
 		return Page{}, ErrOtherHistory
 	case page.IsTruncated:

@@ -11,6 +11,11 @@ type Position struct {
 // GetPosition returns the position of the frame's end.
 func (h *FrameHeader) GetPosition() Position { return Position{Epoch: h.Epoch, Index: h.Last.Index} }
 
+// Outranks reports whether a search for the end of the log prefers h to other. Either may be nil, which is the lowest.
+func (h *FrameHeader) Outranks(other *FrameHeader) bool {
+	return h != nil && (other == nil || cmp.Or(cmp.Compare(h.Lineage, other.Lineage), h.Compare(other)) > 0)
+}
+
 // Compare orders positions by epoch, and then by index.
 func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Index, other.Index))

@@ -17,4 +17,6 @@ type LogPage struct {
 	IsTruncated bool `cbor:"3,keyasint,omitempty"`
 	// IsOtherHistory is set if the group's log does not contain the requested entry, as after a restore.
 	IsOtherHistory bool `cbor:"4,keyasint,omitempty"`
+	// ContinuingGroup, unless zero, is the member's group, whose log has that entry after an exact restore.
+	ContinuingGroup uint64 `cbor:"730,keyasint,omitempty"`
 }

@@ -16,6 +16,8 @@ type LogEvidence struct {
 	Lineage model.Lineage  `cbor:"1,keyasint,omitempty"`
 	Index   model.LogIndex `cbor:"2,keyasint,omitempty"`
 	Witness model.EntryID  `cbor:"4,keyasint,omitzero"`
+	// Group is the Raft group that has named Witness.
+	Group uint64 `cbor:"730,keyasint,omitempty"`
 	// Anchor, unless nil, is the header of an empty frame at the end of the newest segment that the node has heard of.
 	Anchor *recoverylog.FrameHeader `cbor:"3,keyasint,omitempty"`
 }

@@ -51,6 +51,8 @@ type RestoreRequest struct {
 	Cluster model.ClusterID `cbor:"660,keyasint,omitempty"`
 	// NeedsExactIndex refuses the backup of a cluster that never had a recovery log.
 	NeedsExactIndex bool `cbor:"662,keyasint,omitempty"`
+	// GivesUpSilentNodes continues although the data nodes that do not answer may know a later end of the log.
+	GivesUpSilentNodes bool `cbor:"730,keyasint,omitempty"`
 }
 
 // RestoreResponse describes a completed restore.
@@ -63,6 +65,8 @@ type RestoreResponse struct {
 	LogIndex model.LogIndex `cbor:"541,keyasint,omitempty"`
 	// IsRepeated means that an earlier restore has created the group, and that nothing was changed.
 	IsRepeated bool `cbor:"542,keyasint,omitempty"`
+	// DoubtfulNodes names the data nodes that RestoreRequest.GivesUpSilentNodes has given up.
+	DoubtfulNodes []string `cbor:"730,keyasint,omitempty"`
 }
 
 // SecretText is a string that does not appear in logs.

@@ -37,6 +37,7 @@ func (n *node) handleReadLogEvidence(_ context.Context, disk *model.DiskID) (*wi
 	}
 	state := n.meta.GetState()
 	return &wire.LogEvidence{
-		Lineage: state.Lineage, Index: state.Index, Witness: state.Witness.GetEntryID(), Anchor: n.anchor.GetHeader(),
+		Lineage: state.Lineage, Index: state.Index, Witness: state.Witness.GetEntryID(), Group: state.Witness.Group,
+		Anchor: n.anchor.GetHeader(),
 	}, nil
 }

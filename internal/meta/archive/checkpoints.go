@@ -87,7 +87,7 @@ func (f *follower) addCheckpoint(ctx context.Context, current *chain) (err error
 	record, err := replica.DecodeRecord(model.AppliedPosition{Index: backup.Index, Record: backup.Record})
 	if err != nil {
 		return err
-	} else if record.Group != current.Group {
+	} else if !current.hasGroup(record.Group) {
 		return changelog.ErrOtherHistory
 	}
 	if err := writeChecksums(ctx, partialDirectory); err != nil {

@@ -35,6 +35,9 @@ const (
 	maxTruncatedReads = 5
 )
 
+// errGroupAdded makes Follow load the record of the chain again.
+var errGroupAdded = errors.New("the chain continues in another group")
+
 // FollowConfig configures Follow.
 type FollowConfig struct {
 	Directory string
@@ -87,6 +90,9 @@ func Follow(ctx context.Context, config FollowConfig) error {
 		if err = f.followChain(ctx, current); isChainEnd(err) {
 			f.Logger.Warn("starting again from a new checkpoint", "cause", err)
 			current, err = f.startChain(ctx)
+		} else if errors.Is(err, errGroupAdded) {
+			f.Logger.Info("following the log into the restored group")
+			current, err = f.openNewestChain(ctx)
 		}
 	}
 	if ctx.Err() != nil {
@@ -218,7 +224,11 @@ func (f *follower) copyLog(ctx context.Context, writer *logWriter) error {
 	defer ticker.Stop()
 	for truncatedCount := 0; ; {
 		requestedAt := time.Now()
-		page, err := reader.ReadAfter(ctx, writer.getEnd())
+		page, err := reader.ReadAfter(ctx, writer.getReadPosition())
+		if continued, isContinued := errors.AsType[changelog.NewGroupError](err); isContinued {
+			writer.LaterGroups = append(slices.Clip(writer.LaterGroups), continued.Group)
+			return cmp.Or(writer.storeRecord(), errGroupAdded)
+		}
 		if errors.Is(err, changelog.ErrTruncated) {
 			fillErr := f.fillGap(ctx, writer)
 			if fillErr == nil {

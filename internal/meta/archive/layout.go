@@ -66,6 +66,21 @@ type chainRecord struct {
 	EndIndex  model.LogIndex `json:"end_index"`
 	// PublicKey is the text of the key to which the whole chain is encrypted, or empty.
 	PublicKey string `json:"public_key,omitempty"`
+	// LaterGroups have continued the log through exact restores, oldest first. The frames name only Group.
+	LaterGroups []uint64 `json:"later_groups,omitempty"`
+}
+
+func (r *chainRecord) hasGroup(group uint64) bool {
+	return group == r.Group || slices.Contains(r.LaterGroups, group)
+}
+
+// getReadPosition returns the end as the newest group names it.
+func (r *chainRecord) getReadPosition() model.Witness {
+	position := r.getEnd()
+	if count := len(r.LaterGroups); count > 0 {
+		position.Group = r.LaterGroups[count-1]
+	}
+	return position
 }
 
 func (r *chainRecord) getEnd() model.Witness {

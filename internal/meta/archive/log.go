@@ -66,6 +66,7 @@ func (w *logWriter) appendPage(page changelog.Page, now time.Time, maxAge time.D
 	if err != nil {
 		return err
 	}
+	page.End.Group = w.Group
 	encoded := encodeFrame(frame{Previous: w.getEnd(), Entries: entries, ReceivedAt: now.UnixMilli(), Last: page.End})
 	if _, err := w.segment.Write(encoded); err != nil {
 		return err

@@ -70,7 +70,8 @@ func selectChain(chains []*chain, until time.Time) (_ *chain, endDamage error) {
 		if !until.IsZero() && candidate.StartedAt.After(until) {
 			continue
 		}
-		isInGap := index+1 < len(chains) && chains[index+1].Group == candidate.Group && until.After(candidate.UpdatedAt)
+		isInGap := index+1 < len(chains) && candidate.hasGroup(chains[index+1].Group) &&
+			until.After(candidate.UpdatedAt)
 		if isInGap {
 			break
 		}

@@ -18,7 +18,7 @@ func ReadLogAfter(
 		return err
 	}
 	index := slices.IndexFunc(chains, func(c *chain) bool {
-		return c.Group == position.Group && c.EndIndex > position.Index &&
+		return c.hasGroup(position.Group) && c.EndIndex > position.Index &&
 			len(c.segmentStarts) > 0 && c.segmentStarts[0] <= uint64(position.Index)+1
 	})
 	if index < 0 {
@@ -36,7 +36,7 @@ func ReadLogAfter(
 		if previousID != position.GetEntryID() {
 			return fmt.Errorf("%s holds another log at entry %d", directory, position.Index)
 		}
-		position = scanner.position
+		position.Term, position.Index = scanner.position.Term, scanner.position.Index
 		return visit(changelog.Page{Entries: entries, End: position})
 	}
 	return scanner.scanFrom(uint64(position.Index))

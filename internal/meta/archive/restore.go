@@ -31,6 +31,8 @@ type Source struct {
 	OnProgress func(replayedCount, totalCount uint64)
 	// OnEarlyEnd receives the time at which the log ends, if it has no entry after Until.
 	OnEarlyEnd func(endedAt time.Time)
+	// OnHistory, unless nil, receives the terms of the log up to the state.
+	OnHistory func(model.History)
 }
 
 // UseIndex builds the state in config.Directory, passes it to use, and removes that directory.
@@ -55,11 +57,12 @@ func (s Source) UseIndex(ctx context.Context, config index.Config, use func(*ind
 		if err != nil {
 			return fmt.Errorf("%s: %w", plan.checkpoint.directory, err)
 		}
-		if err := replica.InstallWithTail(rebuilt, vfs.Default, stagedDirectory, position); err != nil {
+		history, err := replica.InstallWithTail(rebuilt, vfs.Default, stagedDirectory, position)
+		if err != nil {
 			return err
 		}
 		if plan.chain != nil {
-			if err := s.replayLog(ctx, plan, rebuilt); err != nil {
+			if err := s.replayLog(ctx, plan, rebuilt, &history); err != nil {
 				return err
 			}
 		}
@@ -68,6 +71,9 @@ func (s Source) UseIndex(ctx context.Context, config index.Config, use func(*ind
 			rebuilt.GetPosition().Index > s.ClockResetIndex {
 			return fmt.Errorf("the archive does not hold the state of %s; %s has that of %s",
 				formatTime(s.Until), plan.checkpoint.directory, formatTime(reached))
+		}
+		if s.OnHistory != nil {
+			s.OnHistory(history)
 		}
 		return use(rebuilt)
 	})
@@ -78,13 +84,15 @@ func (s Source) stageBackup(ctx context.Context, directory, stagedDirectory stri
 	return checkpoint.StageBackup(ctx, fileSystem, directory, stagedDirectory)
 }
 
-func (s Source) replayLog(ctx context.Context, plan replayPlan, rebuilt *index.Index) error {
+func (s Source) replayLog(ctx context.Context, plan replayPlan, rebuilt *index.Index, history *model.History) error {
 	record, err := replica.DecodeRecord(rebuilt.GetPosition())
 	if err != nil {
 		return err
 	}
 	forkErr := fmt.Errorf("the archive has forked: %s belongs to another log", plan.checkpoint.directory)
-	if record.Group != plan.chain.Group || record.Applied.Index != plan.checkpoint.index {
+	// A damaged record has lost its later groups. The IDs of the entries still link the checkpoint to the log.
+	isOfChain := plan.chain.hasGroup(record.Group) || plan.chain.recordDamage != nil
+	if !isOfChain || record.Applied.Index != plan.checkpoint.index {
 		return forkErr
 	}
 	applyEntries := func(previous model.Witness, entries []model.LogEntry) error {
@@ -96,6 +104,7 @@ func (s Source) replayLog(ctx context.Context, plan replayPlan, rebuilt *index.I
 					return forkErr
 				}
 				record.Applied, unapplied = entry.ID, append(unapplied, entry)
+				*history = history.Append(entry.ID)
 			}
 			previousID = entry.ID
 		}

@@ -61,17 +61,17 @@ func (n *Node) Restore(ctx context.Context, request *wire.RestoreRequest) (*wire
 	if err != nil {
 		return nil, err
 	}
-	begin, storeState := (*replica.Core).BeginContinuation, n.storage.ContinueLineage
+	begin := func(core *replica.Core) (replica.Record, error) { return core.BeginContinuation(peers, restored) }
+	storeState := n.storage.ContinueLineage
 	if !response.IsExact {
 		kind := model.RestoreBackup
 		if request.Until != nil {
 			kind = model.RestoreRollback
 		}
-		begin = (*replica.Core).BeginBootstrap
+		begin = func(core *replica.Core) (replica.Record, error) { return core.BeginBootstrap(peers, restored.Applied) }
 		storeState = func(record replica.Record) error { return n.storage.RestoreGroup(record, kind) }
 	}
-	return &response, n.createGroup(ctx,
-		func(core *replica.Core) (replica.Record, error) { return begin(core, peers, restored.Applied) }, storeState)
+	return &response, n.createGroup(ctx, begin, storeState)
 }
 
 // checkRestoreTargets refuses members that belong to a working group, unless an exact restore has created it.

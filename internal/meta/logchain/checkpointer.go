@@ -89,15 +89,17 @@ func (c *checkpointer) checkBlobs() error {
 
 // isBlobLost is false while the holders are only down, as they are after every power loss.
 func isBlobLost(placementMap *ring.Map, id model.BlobID) bool {
+	return lacksCopy(placementMap, id,
+		func(holder *ring.Node) bool { return holder.State == ring.NodeReplaced || holder.Health.IsDead })
+}
+
+// lacksCopy reports whether the holders that isAbsent selects may have every copy of the blob.
+func lacksCopy(placementMap *ring.Map, id model.BlobID, isAbsent func(*ring.Node) bool) bool {
 	partition := placementMap.LocateBlob(id)
-	isGone := func(holder model.NodeID) bool {
-		node := placementMap.GetNode(holder)
-		return node.State == ring.NodeReplaced || node.Health.IsDead
-	}
-	holders := partition.ListHolders()
-	goneCount := len(holders) - len(slices.DeleteFunc(slices.Clone(holders), isGone))
+	absent := slices.DeleteFunc(slices.Clone(partition.ListHolders()),
+		func(holder model.NodeID) bool { return !isAbsent(placementMap.GetNode(holder)) })
 	return slices.Contains(partition.ListLostBlobs(), id) ||
-		(goneCount >= placementMap.GetReplicaCount() && placementMap.MeasureRedundancy(partition).CopyCount == 0)
+		(len(absent) >= placementMap.GetReplicaCount() && placementMap.MeasureRedundancy(partition).CopyCount == 0)
 }
 
 func isHealthy(member statusapi.MetaNodeStatus) bool {

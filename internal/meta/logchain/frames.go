@@ -49,7 +49,7 @@ func (r *Reader) FindNewestFrame(
 ) (newest *recoverylog.FrameHeader, answered []model.DiskID) {
 	for disk, state := range r.readTailStates(ctx, cluster) {
 		answered = append(answered, disk.ID)
-		if state.Newest != nil && (newest == nil || state.Newest.Compare(newest) > 0) {
+		if state.Newest.Outranks(newest) {
 			newest = state.Newest
 		}
 	}

@@ -3,6 +3,7 @@ package logchain
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/meta/index"
 )
@@ -96,7 +99,7 @@ func (k *Keeper) repeatStep(ctx context.Context, kind string, wakeups chan struc
 	})
 }
 
-// Assess reports whether a restore would succeed, and whether the log has lost entries since it last would.
+// Assess reports whether a restore would succeed now, and whether the log has lost entries since it last would.
 func (k *Keeper) Assess() (isRecoverable, hasGap bool) {
 	chain := k.Index.GetRecoveryChain()
 	logNodes, _ := k.Index.GetLogNodes()
@@ -106,7 +109,26 @@ func (k *Keeper) Assess() (isRecoverable, hasGap bool) {
 	if chain.RecoverableFrom == 0 || precedesFrames || k.lacksEntries.Load() || k.lacksBlob.Load() {
 		return false, chain.Linked.ID != 0
 	}
-	return chain.RecoverableFrom < chain.Newest.Last.Index || chain.RecoverableFrom == k.confirmedFrom.Load(), false
+	isComplete := chain.RecoverableFrom < chain.Newest.Last.Index || chain.RecoverableFrom == k.confirmedFrom.Load()
+	return isComplete && k.isReadable(chain, logNodes), false
+}
+
+// isReadable reports whether the data nodes that are up suffice for a restore.
+func (k *Keeper) isReadable(chain *recoverylog.Chain, logNodes *indexcmd.LogNodes) bool {
+	placementMap, upDisks := k.Index.GetMap(), map[model.DiskID]bool{}
+	for node := range placementMap.Nodes() {
+		upDisks[node.Disk] = !node.Health.IsDown && node.State != ring.NodeReplaced
+	}
+	isUp := func(node recoverylog.Node) bool { return upDisks[node.Disk] }
+	needsFormerSet := chain.Newest.Last.Index < uint64(logNodes.ChangedAt)
+	if !logNodes.Current.IsSealQuorum(isUp) || (needsFormerSet && !logNodes.Former.IsSealQuorum(isUp)) ||
+		ListDoubtfulNodes(placementMap, func(disk model.DiskID) bool { return upDisks[disk] }) != nil {
+		return false
+	}
+	blobs, err := k.Index.ListRecoveryBlobs()
+	return err == nil && !slices.ContainsFunc(blobs, func(blob model.BlobRef) bool {
+		return lacksCopy(placementMap, blob.ID, func(holder *ring.Node) bool { return !upDisks[holder.Disk] })
+	})
 }
 
 // hasWritablePartition keeps a cluster without enough data nodes from retrying in vain.

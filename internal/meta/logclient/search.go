@@ -23,6 +23,9 @@ type Finder struct {
 	// Only SealEnd needs the keys.
 	ListAddresses func() []string
 	ListKeys      func() []model.DataKey
+	// Newest, unless nil, is a frame that some node has reported. Its log nodes must answer too, because the log may
+	// have left those of an earlier frame without telling them.
+	Newest *recoverylog.FrameHeader
 }
 
 // ReadEnd returns the last frame of the recovery log, which a running group may still extend. It changes nothing.
@@ -36,6 +39,14 @@ func (f Finder) SealEnd(ctx context.Context) (*recoverylog.FrameHeader, error) {
 	return f.runSearch(ctx, commit.PhaseDone)
 }
 
+// ListLaterSets implements commit.SearchConfig.ListLaterSets.
+func (f Finder) ListLaterSets(end *recoverylog.FrameHeader) []recoverylog.NodeSet {
+	if !f.Newest.Outranks(end) {
+		return nil
+	}
+	return []recoverylog.NodeSet{f.Newest.Nodes}
+}
+
 func (f Finder) runSearch(ctx context.Context, finalPhase commit.Phase) (*recoverylog.FrameHeader, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -43,7 +54,7 @@ func (f Finder) runSearch(ctx context.Context, finalPhase commit.Phase) (*recove
 	network := NewNetwork(ctx, f.Transport)
 	search := commit.NewSearch(commit.SearchConfig{
 		Cluster: f.Cluster, ListAddresses: f.ListAddresses, ListKeys: f.ListKeys, ReadClock: time.Now,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), ListLaterSets: f.ListLaterSets,
 		Network: func(call commit.Call) {
 			network(commit.Call{Address: call.Address, Request: call.Request, Done: func(response any, err error) {
 				mutex.Lock()

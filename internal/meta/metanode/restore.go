@@ -22,6 +22,7 @@ import (
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/archive"
 	"photostore/internal/meta/consensus/checkpoint"
+	"photostore/internal/meta/consensus/replica"
 	"photostore/internal/meta/index"
 	"photostore/internal/meta/logchain"
 	"photostore/internal/meta/restore"
@@ -105,7 +106,7 @@ func (r *restorer) stageState(
 	progressLog := rate.Sometimes{Interval: restoreLogInterval}
 	source := restore.Source{
 		Backup: archive.Source{Directory: request.Directory}, AcceptsLoss: request.AcceptsLoss,
-		Transport: transport, ListDisks: r.listDisks,
+		Transport: transport, ListDisks: r.listDisks, GivesUpSilentNodes: request.GivesUpSilentNodes,
 		CheckCluster: func(cluster model.ClusterID) error {
 			own := r.clientConfig.Credentials
 			return cmp.Or(own.CheckCluster(cluster), own.ForCluster(request.Cluster).CheckCluster(cluster))
@@ -128,17 +129,21 @@ func (r *restorer) stageState(
 		}
 	}
 	config := index.Config{Directory: scratchDirectory, CacheBytes: r.cacheBytes, Logger: r.logger}
-	err = source.UseIndex(ctx, config, func(rebuilt *index.Index, isExact bool) (err error) {
-		if request.NeedsExactIndex && !isExact {
+	err = source.UseIndex(ctx, config, func(rebuilt restore.Result) (err error) {
+		if request.NeedsExactIndex && !rebuilt.HasWholeLog {
 			return errors.New("the cluster was lost before its upgrade to format 5, so only a restore with " +
 				"--accept-loss can return to an earlier state")
 		}
 		if err := checkpoint.Discard(vfs.Default, stagedDirectory); err != nil {
 			return err
 		}
-		position, err = rebuilt.Checkpoint(stagedDirectory)
-		response.IsExact, response.LogIndex = isExact, position.Index
-		return err
+		position, err = rebuilt.Index.Checkpoint(stagedDirectory)
+		response.IsExact, response.LogIndex = rebuilt.HasWholeLog, position.Index
+		response.DoubtfulNodes = rebuilt.DoubtfulNodes
+		if err != nil || !rebuilt.HasWholeLog {
+			return err
+		}
+		return replica.WriteHistory(vfs.Default, stagedDirectory, rebuilt.History)
 	})
 	if errors.Is(err, logchain.ErrGap) || errors.Is(err, restore.ErrUnknownEnd) {
 		lastResort := "the last resort is `photostore restore --accept-loss`, with the newest backup"

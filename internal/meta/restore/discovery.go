@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,9 @@ type discovery struct {
 	reader       logchain.Reader
 	// keyedDisks have been asked for their keys.
 	keyedDisks []logchain.Disk
+	evidence   logchain.Evidence
+	// announcedAt is the time by which every running data node has announced itself.
+	announcedAt time.Time
 }
 
 // addIndex takes the keys of a backup, which the disks may hold only under a lost secret.
@@ -75,8 +79,8 @@ func (r *rebuild) listDisks() (disks []logchain.Disk) {
 }
 
 func (r *rebuild) refreshDisks(ctx context.Context) {
-	if disks := r.listDisks(); !slices.Equal(disks, r.keyedDisks) {
-		r.reader.Disks, r.keyedDisks = disks, disks
+	if r.reader.Disks = r.listDisks(); !slices.Equal(r.reader.Disks, r.keyedDisks) {
+		r.keyedDisks = r.reader.Disks
 		r.reader.LoadKeys(ctx)
 	}
 }
@@ -111,64 +115,93 @@ func (r *rebuild) waitForCluster(ctx context.Context) error {
 	return nil
 }
 
-// findEnd sets r.end, and seals the log there if the source has CheckEnd.
+// findEnd sets r.end, unless it is known. It seals nothing.
 func (r *rebuild) findEnd(ctx context.Context) error {
 	if r.end != nil {
 		return nil
 	}
 	r.OnProgress("searching the data nodes for the end of the recovery log")
-	r.reader.Transport = r.Transport
 	if err := r.waitForCluster(ctx); err != nil {
 		return err
 	}
 	if r.precedesLog(ctx) {
 		return errPrecedesLog
 	}
-	finder := logclient.Finder{Transport: r.Transport, Cluster: r.cluster, ListAddresses: func() (addresses []string) {
-		for _, disk := range r.listDisks() {
-			addresses = append(addresses, disk.Address)
-		}
-		return addresses
-	}}
-	search := func(find func(context.Context) (*recoverylog.FrameHeader, error)) (*recoverylog.FrameHeader, error) {
-		ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
-		defer cancel()
-		end, err := find(ctx)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %s", ErrUnknownEnd, err.Error())
-		}
-		return end, nil
+	if r.AcceptsLoss {
+		r.waitForAnnouncements(ctx)
 	}
-	end, err := search(finder.ReadEnd)
-	r.end = end
+	r.collectEvidence(ctx)
+	err := r.searchEnd(ctx, logclient.Finder.ReadEnd)
 	if err != nil && r.precedesLog(ctx) {
 		return errPrecedesLog // The data nodes have started meanwhile.
 	} else if r.AcceptsLoss {
-		if end = r.findLatestKnownEnd(ctx, end); end != nil {
+		if r.end = r.findLatestKnownEnd(ctx); r.end != nil {
 			err = nil
 		}
 	}
 	if err == nil && r.CheckEnd != nil {
-		if err = r.CheckEnd(ctx, end); err == nil && !r.AcceptsLoss {
-			r.refreshDisks(ctx)
-			finder.ListKeys = func() []model.DataKey { return r.reader.Keys }
-			if end, err = search(finder.SealEnd); err == nil {
-				r.refreshDisks(ctx)
-				r.witnesses, err = r.reader.CheckEnd(ctx, end)
-			}
-		}
+		err = r.CheckEnd(ctx, r.end)
 	}
-	r.end = end
 	return err
 }
 
-// findLatestKnownEnd needs no quorum, and no log directory. found and the result may be nil.
-func (r *rebuild) findLatestKnownEnd(ctx context.Context, found *recoverylog.FrameHeader) *recoverylog.FrameHeader {
+func (r *rebuild) waitForAnnouncements(ctx context.Context) {
+	_ = wait.Sleep(ctx, time.Until(r.announcedAt)) // The next step reports the end of ctx.
+}
+
+func (r *rebuild) collectEvidence(ctx context.Context) {
 	r.reader.Disks = r.listDisks()
-	if found == nil {
-		found, _ = r.reader.FindNewestFrame(ctx, r.cluster)
+	r.reader.CollectEvidence(ctx, r.cluster, &r.evidence)
+}
+
+// searchEnd replaces r.end by the result of search, unless that fails.
+func (r *rebuild) searchEnd(
+	ctx context.Context, search func(logclient.Finder, context.Context) (*recoverylog.FrameHeader, error),
+) error {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	end, err := search(logclient.Finder{
+		Transport: r.Transport, Cluster: r.cluster, Newest: r.evidence.Newest,
+		ListKeys: func() []model.DataKey { return r.reader.Keys },
+		ListAddresses: func() (addresses []string) {
+			for _, disk := range r.listDisks() {
+				addresses = append(addresses, disk.Address)
+			}
+			return addresses
+		},
+	}, ctx)
+	if err != nil {
+		return fmt.Errorf("%w: %s", ErrUnknownEnd, err.Error())
 	}
-	if anchor := r.reader.FindNewestAnchor(ctx); anchor.EndsAfter(found) {
+	r.end = end
+	return nil
+}
+
+// verifyEnd asks every data node that placementMap names or that has announced itself, and then reads the end again.
+func (r *rebuild) verifyEnd(ctx context.Context, placementMap *ring.Map) error {
+	r.OnProgress("asking every data node whether the recovery log ends later")
+	r.formerMap = placementMap
+	r.waitForAnnouncements(ctx)
+	for deadline := time.Now().Add(discoveryTimeout); ; {
+		r.collectEvidence(ctx)
+		r.doubtfulNodes = logchain.ListDoubtfulNodes(placementMap, r.evidence.HasDisk)
+		if r.doubtfulNodes == nil || r.GivesUpSilentNodes || time.Now().After(deadline) {
+			break
+		} else if err := wait.Sleep(ctx, wire.AnnouncementInterval); err != nil {
+			return err
+		}
+	}
+	if err := r.searchEnd(ctx, logclient.Finder.ReadEnd); err != nil {
+		return err
+	}
+	return r.evidence.CheckEnd(r.end)
+}
+
+// findLatestKnownEnd needs no quorum, and no log directory. The result may be nil.
+func (r *rebuild) findLatestKnownEnd(ctx context.Context) *recoverylog.FrameHeader {
+	r.collectEvidence(ctx)
+	found := cmp.Or(r.end, r.evidence.Newest)
+	if anchor := r.evidence.FindNewestAnchor(); anchor.EndsAfter(found) {
 		return anchor
 	}
 	return found

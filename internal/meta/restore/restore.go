@@ -6,12 +6,16 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,6 +28,7 @@ import (
 	"photostore/internal/meta/consensus/replica"
 	"photostore/internal/meta/index"
 	"photostore/internal/meta/logchain"
+	"photostore/internal/meta/logclient"
 )
 
 // maxReplayBatchBytes bounds the proposals of one transaction.
@@ -35,6 +40,8 @@ type Source struct {
 	Backup archive.Source
 	// AcceptsLoss selects the state of Backup alone, or without one as much of the recovery log as has no gap.
 	AcceptsLoss bool
+	// GivesUpSilentNodes continues although logchain.ListDoubtfulNodes names some.
+	GivesUpSilentNodes bool
 
 	Transport *rpc.Client
 	// CheckCluster refuses the backup or the disks of a cluster other than the configured one.
@@ -47,18 +54,27 @@ type Source struct {
 	OnProgress func(description string)
 }
 
-// UseIndex builds the state in config.Directory, passes it to use, and removes that directory. isExact means that
-// it has the whole recovery log.
-func (s Source) UseIndex(
-	ctx context.Context, config index.Config, use func(rebuilt *index.Index, isExact bool) error,
-) error {
+// Result is a rebuilt state.
+type Result struct {
+	Index *index.Index
+	// HasWholeLog means that Index has the recovery log up to its end. The other fields are valid only then.
+	HasWholeLog bool
+	History     model.History
+	// DoubtfulNodes names the data nodes that Source.GivesUpSilentNodes has given up. They may know a later end.
+	DoubtfulNodes []string
+}
+
+// UseIndex builds the state in config.Directory, passes it to use, and removes that directory.
+func (s Source) UseIndex(ctx context.Context, config index.Config, use func(Result) error) error {
 	r := &rebuild{Source: s}
+	r.reader.Transport, r.announcedAt = s.Transport, time.Now().Add(announcementPeriod)
 	if s.Backup.Directory == "" {
 		return r.useCheckpoint(ctx, config, use)
 	}
 	s.Backup.OnProgress = func(replayedCount, totalCount uint64) {
 		s.OnProgress(fmt.Sprintf("replayed %d of the archive's %d log entries", replayedCount, totalCount))
 	}
+	s.Backup.OnHistory = func(history model.History) { r.history = history }
 	s.Backup.MayEndEarly = !s.AcceptsLoss
 	var backupGap error
 	isBackupRead := false
@@ -67,18 +83,18 @@ func (s Source) UseIndex(
 		if err := s.CheckCluster(rebuilt.GetState().Cluster); err != nil {
 			return err
 		} else if s.AcceptsLoss {
-			return use(rebuilt, false)
+			return use(Result{Index: rebuilt})
 		}
 		r.addIndex(rebuilt)
 		if err := r.findEnd(ctx); errors.Is(err, errPrecedesLog) {
-			return use(rebuilt, false)
+			return use(Result{Index: rebuilt})
 		} else if err != nil {
 			return err
 		}
-		if backupGap = r.retryWithMoreDisks(ctx, func() error { return r.replayLog(ctx, rebuilt) }); backupGap != nil {
+		if backupGap = r.completeIndex(ctx, rebuilt); backupGap != nil {
 			return nil
 		}
-		return use(rebuilt, true)
+		return use(r.buildResult(rebuilt))
 	})
 	if err != nil && !isBackupRead && !s.AcceptsLoss {
 		return fmt.Errorf("%w; without a directory, `photostore restore` needs only the data nodes", err)
@@ -99,31 +115,98 @@ type rebuild struct {
 	discovery
 	// end is nil until findEnd has succeeded.
 	end *recoverylog.FrameHeader
-	// witnesses is nil unless the log is sealed.
-	witnesses logchain.Witnesses
+	// isSealed means that end is final.
+	isSealed bool
+	// history ends at the last entry of the index that is being rebuilt.
+	history       model.History
+	doubtfulNodes []string
 }
 
-func (r *rebuild) useCheckpoint(ctx context.Context, config index.Config, use func(*index.Index, bool) error) error {
+func (r *rebuild) buildResult(rebuilt *index.Index) Result {
+	return Result{Index: rebuilt, HasWholeLog: !r.AcceptsLoss, History: r.history, DoubtfulNodes: r.doubtfulNodes}
+}
+
+// useCheckpoint starts again if a gap turns out to precede a later segment, which may lead to another checkpoint.
+func (r *rebuild) useCheckpoint(ctx context.Context, config index.Config, use func(Result) error) error {
 	if err := r.findEnd(ctx); err != nil {
 		return err
 	}
-	return index.UseTemporary(config, func(rebuilt *index.Index) error {
-		err := r.retryWithMoreDisks(ctx, func() error {
-			if rebuilt.GetPosition().Index == 0 {
-				if err := r.installCheckpoint(ctx, rebuilt, filepath.Join(config.Directory, "staged")); err != nil {
-					return err
-				}
+	for {
+		segmentEnd := r.end.NewestSegment.Last
+		err := index.UseTemporary(config, func(rebuilt *index.Index) error {
+			if err := r.buildFromCheckpoint(ctx, rebuilt, filepath.Join(config.Directory, "staged")); err != nil {
+				return err
 			}
-			return r.replayLog(ctx, rebuilt)
+			return use(r.buildResult(rebuilt))
 		})
-		if errors.Is(err, logchain.ErrGap) && r.AcceptsLoss && rebuilt.GetPosition().Index != 0 {
-			err = nil
-		}
-		if err != nil {
+		if !errors.Is(err, logchain.ErrGap) || r.AcceptsLoss {
 			return err
 		}
-		return use(rebuilt, !r.AcceptsLoss)
-	})
+		if !r.isSealed {
+			r.collectEvidence(ctx)
+			if searchErr := r.searchEnd(ctx, logclient.Finder.ReadEnd); searchErr != nil {
+				return errors.Join(err, searchErr)
+			}
+		}
+		if r.end.NewestSegment.Last == segmentEnd {
+			return err
+		}
+	}
+}
+
+func (r *rebuild) buildFromCheckpoint(ctx context.Context, rebuilt *index.Index, stagedDirectory string) error {
+	err := r.retryWithMoreDisks(ctx, func() error { return r.installCheckpoint(ctx, rebuilt, stagedDirectory) })
+	if err != nil {
+		return err
+	} else if !r.AcceptsLoss {
+		return r.completeIndex(ctx, rebuilt)
+	}
+	if err := r.replayLog(ctx, rebuilt, r.end.Last); !errors.Is(err, logchain.ErrGap) {
+		return err
+	}
+	return nil
+}
+
+// completeIndex continues rebuilt up to the end of the log.
+//
+// A seal makes the end that it finds outrank every other. So it follows the verification of that end, which needs the
+// placement map. Until then the last frame may be on a single node, and only the entries before it are replayed.
+func (r *rebuild) completeIndex(ctx context.Context, rebuilt *index.Index) error {
+	for isVerified := r.isSealed; !isVerified; {
+		logNodes, stored := r.end.Nodes.Nodes, r.end.Stored
+		if stored.Index > r.history.LastIndex && stored.Index >= r.end.NewestSegment.Last.Index {
+			if err := r.replayLog(ctx, rebuilt, stored); err != nil {
+				return err
+			}
+		}
+		if err := r.verifyEnd(ctx, rebuilt.GetMap()); err != nil {
+			return err
+		}
+		isVerified = slices.Equal(logNodes, r.end.Nodes.Nodes)
+	}
+	if r.doubtfulNodes != nil && !r.GivesUpSilentNodes {
+		return fmt.Errorf("the recovery log may end later on the silent data nodes (%s); start them, or pass "+
+			"--give-up-silent-nodes if their disks are lost", strings.Join(r.doubtfulNodes, ", "))
+	}
+	if r.CheckEnd != nil && !r.isSealed {
+		// The former members may have returned during the download.
+		if err := r.CheckEnd(ctx, r.end); err != nil {
+			return err
+		}
+		r.refreshDisks(ctx)
+		if err := r.searchEnd(ctx, logclient.Finder.SealEnd); err != nil {
+			return err
+		}
+		r.isSealed = true
+	}
+	if err := r.replayLog(ctx, rebuilt, r.end.Last); err != nil {
+		return err
+	}
+	if err := cmp.Or(r.evidence.CheckEnd(r.end), r.evidence.CheckHistory(r.end.Lineage, r.history)); err != nil {
+		return err
+	}
+	// A group that stored no checkpoint is known only to the data nodes.
+	return replica.AddFormerGroups(rebuilt, r.evidence.ListGroups(r.history))
 }
 
 func (r *rebuild) installCheckpoint(ctx context.Context, rebuilt *index.Index, stagedDirectory string) error {
@@ -149,6 +232,9 @@ func (r *rebuild) installCheckpoint(ctx context.Context, rebuilt *index.Index, s
 		err = checkpoint.Verify(ctx, index.CheckpointVerifier{}, vfs.Default, stagedDirectory,
 			model.LogIndex(stored.Applied.Index))
 	}
+	if err == nil {
+		r.history, err = replica.TakeHistory(vfs.Default, stagedDirectory, stored.Applied)
+	}
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(stagedDirectory))
 	}
@@ -159,27 +245,29 @@ func (r *rebuild) installCheckpoint(ctx context.Context, rebuilt *index.Index, s
 	return nil
 }
 
-// replayLog continues rebuilt up to the end of the log. With AcceptsLoss it applies the entries before a gap.
-func (r *rebuild) replayLog(ctx context.Context, rebuilt *index.Index) error {
-	record, err := replica.DecodeRecord(rebuilt.GetPosition())
-	if err != nil {
-		return err
-	}
-	log, gap := r.reader.OpenLog(ctx, record.Applied, r.end)
-	if gap != nil && !r.AcceptsLoss {
-		return gap
-	}
-	return errors.Join(gap, log.VisitRuns(ctx, func(run logchain.Run) error {
-		if err := r.witnesses.CheckRun(run); err != nil {
-			return err
-		}
+// replayLog continues rebuilt up to last, which is in the frames after the newest segment. With AcceptsLoss it applies
+// the entries before a gap.
+func (r *rebuild) replayLog(ctx context.Context, rebuilt *index.Index, last model.EntryID) error {
+	firstIndex, end := r.history.LastIndex, *r.end
+	end.Last = last
+	replayRun := func(run logchain.Run) error {
 		for entries := range run.SplitEntries(maxReplayBatchBytes) {
 			if err := errors.Join(replica.ReplayEntries(rebuilt, entries), ctx.Err()); err != nil {
 				return err
 			}
+			for _, entry := range entries {
+				r.history = r.history.Append(entry.ID)
+			}
 			r.OnProgress(fmt.Sprintf("replayed %d of %d log entries",
-				entries[len(entries)-1].ID.Index-record.Applied.Index, r.end.Last.Index-record.Applied.Index))
+				r.history.LastIndex-firstIndex, last.Index-firstIndex))
 		}
 		return nil
-	}))
+	}
+	return r.retryWithMoreDisks(ctx, func() error {
+		log, gap := r.reader.OpenLog(ctx, r.history.GetLastEntry(), &end)
+		if gap != nil && !r.AcceptsLoss {
+			return gap
+		}
+		return errors.Join(gap, log.VisitRuns(ctx, replayRun))
+	})
 }

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus/raftlog"
 )
 
@@ -19,6 +22,36 @@ func (c *Core) DiscardState() error {
 		c.discardState()
 	}
 	return nil
+}
+
+// noteFormerMember takes the report of the node at the address of member, whose disk may precede a restore.
+func (c *Core) noteFormerMember(member model.Member, report wire.MemberReport) {
+	if peer := c.peers[member.ID]; peer != nil {
+		peer.formerID = raft.None
+		if report.Name == member.Name && slices.Contains(c.record.FormerGroups, report.Group) {
+			peer.formerID = report.ID
+		}
+	}
+}
+
+// chooseFormerMember returns a peer.formerID, or zero. Without TrustProven, that node may hold changes that this log
+// lacks.
+func (c *Core) chooseFormerMember() (id uint64) {
+	for _, member := range c.record.Members {
+		if peer := c.peers[member.ID]; peer != nil && c.getTrust() == TrustProven {
+			id = max(id, peer.formerID)
+		}
+	}
+	return id
+}
+
+// discardIfReplaced obeys the leader of a group that continues this member's log. It then admits this member again.
+func (c *Core) discardIfReplaced(report wire.MemberReport) {
+	if report.Group != c.record.Group && c.record.Group != 0 && report.IsProven && report.DiscardedID == c.state.ID &&
+		!c.fork.isDiscarding {
+		c.config.Logger.Warn("a restore has replaced this member's group; discarding its state and rejoining")
+		c.discardState()
+	}
 }
 
 func (c *Core) discardState() {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 
 	"photostore/internal/cluster/model"
@@ -30,6 +32,8 @@ type peer struct {
 	appliedIndex uint64
 	// slowDiskUntil is slowDiskTicks after the last report of a stall that this member's disk did not share.
 	slowDiskUntil int
+	// formerID, unless zero, is the ID in one of Record.FormerGroups of the node that runs in place of the peer.
+	formerID uint64
 }
 
 func (c *Core) getPeer(id uint64) *peer {
@@ -112,7 +116,7 @@ func (c *Core) GetReport() wire.MemberReport {
 		DiffersFromMajority: c.state.DiffersFromMajority,
 		IsCorrupt:           c.health.isCorrupt,
 		IsRestored:          c.record.IsRestored,
-		DiscardedID:         c.chooseDiscardedMember(),
+		DiscardedID:         cmp.Or(c.chooseDiscardedMember(), c.chooseFormerMember()),
 	}
 	if report.Group != 0 && c.config.GetLineage != nil {
 		report.Cluster, report.Lineage, report.IsClosed = c.config.GetLineage()
@@ -139,6 +143,7 @@ func (c *Core) HandleProbe(report wire.MemberReport) wire.MemberReport {
 func (c *Core) HandleProbeReply(member model.Member, report wire.MemberReport) {
 	c.learnFromReport(report)
 	c.noteProbeReply(report)
+	c.noteFormerMember(member, report)
 	if report.ID != member.ID {
 		c.fenceIfSuperseded(member, report)
 		c.replaceMember(member, report)
@@ -146,6 +151,7 @@ func (c *Core) HandleProbeReply(member model.Member, report wire.MemberReport) {
 }
 
 func (c *Core) learnFromReport(report wire.MemberReport) {
+	c.discardIfReplaced(report)
 	if report.Group != c.record.Group || report.Group == 0 || c.fork.isDiscarding || !c.compareHistory(report) {
 		return
 	}

@@ -34,6 +34,8 @@ type Record struct {
 	IsForming bool `cbor:"6,keyasint,omitempty"`
 	// IsRestored is set if an exact restore has created the group.
 	IsRestored bool `cbor:"540,keyasint,omitempty"`
+	// FormerGroups are those whose log this group continues through exact restores, oldest first.
+	FormerGroups []uint64 `cbor:"730,keyasint,omitempty"`
 }
 
 // DecodeRecord returns the record in position. An empty state has the zero record.

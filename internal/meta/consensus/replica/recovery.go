@@ -3,6 +3,7 @@ package replica
 import (
 	"maps"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -212,6 +213,8 @@ func (c *Core) ObserveWitness(witness model.Witness) {
 	if witness.Group == c.record.Group && witness.Group != 0 {
 		c.fenceIfContradicted(witness.GetEntryID())
 		c.noteCommittedEntry(witness.GetEntryID())
+	} else if slices.Contains(c.record.FormerGroups, witness.Group) {
+		c.fenceIfContradicted(witness.GetEntryID())
 	}
 }
 

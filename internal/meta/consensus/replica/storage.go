@@ -170,7 +170,7 @@ func (s *Storage) Append(tasks []AppendTask) error {
 func (s *Storage) installStaged(applied model.EntryID) error {
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
-	history, err := s.takeStagedHistory(applied)
+	history, err := TakeHistory(s.fileSystem, s.stagedDirectory, applied)
 	if err != nil {
 		return err
 	}
@@ -273,7 +273,7 @@ func (s *Storage) Checkpoint(directory string) (model.AppliedPosition, error) {
 		return position, fmt.Errorf("the checkpoint ends at log index %d, expected at least %d",
 			position.Index, appliedIndex)
 	}
-	return position, s.writeHistory(directory, s.log.GetHistory().SliceThrough(uint64(position.Index)))
+	return position, WriteHistory(s.fileSystem, directory, s.log.GetHistory().SliceThrough(uint64(position.Index)))
 }
 
 // TruncateLog removes old entries that the state machine has made durable. It keeps the newest
@@ -306,7 +306,7 @@ func (s *Storage) TruncateLog(retainedIndex, minBytes, maxBytes uint64) error {
 // CreateGroup stores the first state of a new group and returns the result of firstProposal.
 // record comes from Core.BeginBootstrap.
 func (s *Storage) CreateGroup(record Record, firstProposal []byte) (result []byte, err error) {
-	err = s.storeFirstState(record, func(position model.AppliedPosition) error {
+	err = s.storeFirstState(record, model.NewHistory(record.Applied), func(position model.AppliedPosition) error {
 		results, err := s.machine.Apply([]model.Proposal{{Index: position.Index, Data: firstProposal}}, position)
 		if err == nil {
 			result = results[0]
@@ -319,7 +319,7 @@ func (s *Storage) CreateGroup(record Record, firstProposal []byte) (result []byt
 // RestoreGroup makes the backup in the staged directory the first state of a new group and lineage.
 // record comes from Core.BeginBootstrap.
 func (s *Storage) RestoreGroup(record Record, kind model.RestoreKind) error {
-	return s.storeFirstState(record, func(position model.AppliedPosition) error {
+	return s.storeFirstState(record, model.NewHistory(record.Applied), func(position model.AppliedPosition) error {
 		if err := s.machine.Install(s.stagedDirectory); err != nil {
 			return err
 		}
@@ -343,7 +343,9 @@ func (s *Storage) scanLog(next, end uint64, visit func([]*raftpb.Entry) error) e
 }
 
 // storeFirstState syncs the ID of the sole voter before the state that names it.
-func (s *Storage) storeFirstState(record Record, writeState func(model.AppliedPosition) error) error {
+func (s *Storage) storeFirstState(
+	record Record, history model.History, writeState func(model.AppliedPosition) error,
+) error {
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
 	if err := s.log.Append(raftlog.State{ID: record.buildConfState().GetVoters()[0]}, nil, true); err != nil {
@@ -356,7 +358,7 @@ func (s *Storage) storeFirstState(record Record, writeState func(model.AppliedPo
 		return err
 	}
 	s.changes.Load().RecordGlobalChange(record.Applied.Index)
-	return s.log.Reset(model.NewHistory(record.Applied))
+	return s.log.Reset(history)
 }
 
 // HasState reports whether the state machine holds anything, even a discarded state.

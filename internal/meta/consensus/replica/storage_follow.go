@@ -15,6 +15,9 @@ var ErrTruncated = raft.ErrCompacted
 
 // ReadLog returns one message's worth of the entries after after, up to applied, which is current.
 func (s *Storage) ReadLog(after, applied model.Witness) (*wire.LogPage, error) {
+	if after.Group != applied.Group && s.GetHistory().Contains(after.GetEntryID()) {
+		return &wire.LogPage{IsOtherHistory: true, ContinuingGroup: applied.Group}, nil
+	}
 	if after.Group != applied.Group || after.Index > applied.Index || s.GetHistory().Contradicts(after.GetEntryID()) {
 		return &wire.LogPage{IsOtherHistory: true}, nil
 	}

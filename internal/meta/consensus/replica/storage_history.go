@@ -25,8 +25,9 @@ type storedHistory struct {
 	History model.History `cbor:"2,keyasint"`
 }
 
-func (s *Storage) writeHistory(directory string, history model.History) error {
-	file, err := s.fileSystem.Create(s.fileSystem.PathJoin(directory, historyFileName), vfs.WriteCategoryUnspecified)
+// WriteHistory adds history to the checkpoint in directory.
+func WriteHistory(fileSystem vfs.FS, directory string, history model.History) error {
+	file, err := fileSystem.Create(fileSystem.PathJoin(directory, historyFileName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -35,18 +36,18 @@ func (s *Storage) writeHistory(directory string, history model.History) error {
 	return errors.Join(err, file.Close())
 }
 
-// takeStagedHistory removes the history from the staged checkpoint, whose last entry is applied, and
+// TakeHistory removes the history from the checkpoint in directory, whose last entry is applied, and
 // returns it. Without a valid file, only applied is known.
-func (s *Storage) takeStagedHistory(applied model.EntryID) (model.History, error) {
-	path := s.fileSystem.PathJoin(s.stagedDirectory, historyFileName)
-	file, err := s.fileSystem.Open(path)
+func TakeHistory(fileSystem vfs.FS, directory string, applied model.EntryID) (model.History, error) {
+	path := fileSystem.PathJoin(directory, historyFileName)
+	file, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return model.NewHistory(applied), nil
 	} else if err != nil {
 		return model.History{}, err
 	}
 	data, err := io.ReadAll(file)
-	if err := errors.Join(err, file.Close(), s.fileSystem.Remove(path)); err != nil {
+	if err := errors.Join(err, file.Close(), fileSystem.Remove(path)); err != nil {
 		return model.History{}, err
 	}
 	var stored storedHistory

@@ -49,25 +49,30 @@ type Tail struct {
 }
 
 // InstallWithTail gives machine, which belongs to no group, the rows that a restore of the backup in directory gives.
+// It returns the history up to the last applied entry.
 func InstallWithTail(
 	machine StateMachine, fileSystem vfs.FS, directory string, position model.AppliedPosition,
-) (err error) {
+) (history model.History, err error) {
 	record, err := DecodeRecord(position)
 	if err != nil {
-		return err
+		return history, err
+	}
+	if history, err = TakeHistory(fileSystem, directory, record.Applied); err != nil {
+		return history, err
 	}
 	tail, err := takeTail(fileSystem, directory, record.Applied)
 	if err != nil {
-		return err
+		return history, err
 	}
 	defer func() { err = errors.Join(err, tail.Close()) }()
 	if err := machine.Install(directory); err != nil {
-		return err
+		return history, err
 	}
-	return tail.scanEntries(func(entries []*raftpb.Entry) error {
+	err = tail.scanEntries(func(entries []*raftpb.Entry) error {
 		var proposals []model.Proposal
 		for _, entry := range entries {
 			record.Applied = model.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
+			history = history.Append(record.Applied)
 			if data, isProposal := getProposal(entry); isProposal {
 				proposals = append(proposals, model.Proposal{Index: model.LogIndex(entry.GetIndex()), Data: data})
 			}
@@ -75,6 +80,7 @@ func InstallWithTail(
 		_, err := machine.Apply(proposals, record.EncodePosition())
 		return err
 	})
+	return history, err
 }
 
 func takeTail(fileSystem vfs.FS, directory string, applied model.EntryID) (*Tail, error) {

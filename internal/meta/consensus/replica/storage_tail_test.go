@@ -34,6 +34,8 @@ func TestStaleBackupHoldsEntriesBeyondTheCommitIndex(t *testing.T) {
 	require.NoError(t, survivor.disk.MkdirAll("restored", 0o700))
 	restored, err := replicatest.Open(survivor.disk, "restored")
 	require.NoError(t, err)
-	require.NoError(t, replica.InstallWithTail(restored, survivor.disk, "backup", position))
+	history, err := replica.InstallWithTail(restored, survivor.disk, "backup", position)
+	require.NoError(t, err)
+	require.EqualValues(t, restored.GetPosition().Index, history.LastIndex)
 	require.Equal(t, expected, restored.GetValues())
 }
