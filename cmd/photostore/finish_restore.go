@@ -8,8 +8,11 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/ops/fsck"
@@ -60,7 +63,7 @@ func (c *finishRestoreCommand) Run(ctx context.Context) error {
 	if salvage.IsNeeded(status) {
 		err = c.runSteps(ctx, client, status, output, listing, &report)
 	} else {
-		fmt.Fprintln(output, "No disk holds uploads that a restore has taken from the index. Nothing is left to do.")
+		err = reportEarlierExport(ctx, client, output)
 	}
 	if err := errors.Join(err, listing.Close()); err != nil {
 		return fmt.Errorf("%w; `photostore finish-restore` continues where it stopped", err)
@@ -72,6 +75,24 @@ func (c *finishRestoreCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		return printJSON(report)
 	}
+	return nil
+}
+
+// reportEarlierExport names the buckets of a salvage, because their uploads stay absent from the original buckets.
+func reportEarlierExport(ctx context.Context, client *metaclient.Client, output io.Writer) error {
+	result, _, err := client.Query(ctx, indexquery.Query{ListBuckets: true})
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, bucket := range result.Buckets {
+		if bucket.Creator == model.SalvageCreator {
+			names = append(names, bucket.Name)
+		}
+	}
+	fmt.Fprintln(output, "No disk holds uploads that a restore has taken from the index.", selectText(len(names) == 0,
+		"Nothing is left to do.", "Those that were salvaged are only in "+strings.Join(names, ", ")+
+			". Copy the ones that you need with an S3 client, and then delete those buckets."))
 	return nil
 }
 
