@@ -148,5 +148,5 @@ func (m *Map) Apply(change *Change, environment Environment) (*Map, error) {
 	if err != nil || !next.isChanged {
 		return m, err
 	}
-	return next.Map, nil
+	return next.build(), nil
 }

@@ -78,7 +78,7 @@ func (m *Map) ApplyDelta(delta *Delta) (*Map, error) {
 		}
 		next.putPartition(partition)
 	}
-	return next.Map, nil
+	return next.build(), nil
 }
 
 // isPartitionValid reports whether a received record names only partitions and nodes of this map.

@@ -67,16 +67,22 @@ func CountDomains(paths []DomainPath) (counts DomainCounts) {
 }
 
 // GetDomainPath returns the failure domains of a node of this map.
-func (m *Map) GetDomainPath(node model.NodeID) DomainPath {
-	m.domains.once.Do(func() { m.domains.paths = m.computeDomainPaths() })
-	return m.domains.paths[node]
-}
+func (m *Map) GetDomainPath(node model.NodeID) DomainPath { return m.getDomains().paths[node] }
 
-// domainCache is shared by the maps that have the same node records.
+// domainCache is shared by the maps whose node records satisfy hasSameDomains.
 type domainCache struct {
 	once sync.Once
-	// paths is indexed by node ID.
-	paths []DomainPath
+	// paths and widest are indexed by node ID.
+	paths  []DomainPath
+	widest []*WidestDomain
+}
+
+func (m *Map) getDomains() *domainCache {
+	m.domains.once.Do(func() {
+		m.domains.paths = m.computeDomainPaths()
+		m.domains.widest = m.listWidestDomains(m.domains.paths)
+	})
+	return m.domains
 }
 
 func (m *Map) computeDomainPaths() []DomainPath {
