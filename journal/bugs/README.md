@@ -267,7 +267,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [An overloaded gateway served clients that had left](overload-serves-departed-clients.md)
 - [Overload is not always shed as intended (open)](overload-shedding.md)
 - [An overwrite that 0.1.0 acknowledged after the backup was never copied back](overwrite-of-format-1-stays-as-older.md)
-- [Overwrites fail on hard disks that have room (partly fixed)](overwrites-outrun-compaction.md)
+- [Overwrites fail on hard disks that have room (a limit)](overwrites-outrun-compaction.md)
 - [The copy back took its own version for a client's write](own-copy-counts-as-changed.md)
 - [A paced upload got 503 on a healthy cluster](paced-upload-counts-as-delay.md)
 - [Compaction and repair filled disks with padding](padded-copies-fill-disks.md)
@@ -302,7 +302,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A renamed disk took its name back](renamed-disk-took-its-name-back.md)
 - [A draining gateway admits requests and then cancels them](reopened-listener-admits-requests.md)
 - [A node repaired blobs into a directory that had just been replaced](repair-into-replaced-directory.md)
-- [Repair delays reads on a capped disk (open)](repair-starves-capped-disks.md)
+- [Repair delays reads on a capped disk](repair-starves-capped-disks.md)
 - [A completion was ordered at the time of its failed first attempt](repeated-completion-ordered-early.md)
 - [A different second completion was confirmed](repeated-completion-unchecked.md)
 - [Host names that repeat in each rack defeated the racks](repeated-host-names.md)

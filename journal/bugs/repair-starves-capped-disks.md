@@ -1,4 +1,4 @@
-# Repair delays reads on a capped disk (open)
+# Repair delays reads on a capped disk
 
 **Found by** [the measurement of repair](../repair-speed.md#the-reordering-profile-and-capped-disks).
 
@@ -16,9 +16,14 @@
 
 Both pass the test, and neither was kept. They give a repair on every SSD 2% of the disk's time in its first 10 s, where the manual promises a tenth, and the second stays at its minimum on any disk that stalls
 for over 15% of the time. The queue cannot tell the two disks apart before the first stall, and a tenth of the capped disk's time uses up an interval's operations in 27 ms.
-So that share and this test's limit exclude each other. Pacing only after a first stall would keep the share on other disks and miss the limit once. It was not built.
+So that share and this test's limit exclude each other.
 
-**Test.** `TestKnownBugRepairUsesUpTheOperationsOfACappedDisk` in `internal/data/diskqueue`.
+**Fix.** The queue recognizes the cap, instead of reacting to every stall (`operation_limit.go`). The disk must have had work throughout, have spent most of a period on one stall,
+and have completed the same operations a second in three periods in a row. That rate is then its capacity, so three quarters of it is a safe pace even if the cause is another.
+Repair and routine work get what the clients leave of that pace, and at least a tenth, for five minutes. In the model, reads then take under 10 ms instead of 175, and the repair makes over 65 of the 110 operations
+a second that the reads leave. The first second of each five minutes still delays reads. The fix was not run on a real capped volume, and a cap that slows every operation instead of stalling needs no pacing.
+
+**Tests.** `TestRepairLeavesTheReadsTheirOperationsOfACappedDisk` and `TestPausesOfAnUncappedDiskDoNotSlowTheRepair` in `internal/data/diskqueue`.
 
 ## Releases 0.2.0 and 0.3.0 on capped disks
 

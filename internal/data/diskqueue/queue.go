@@ -183,6 +183,12 @@ func (j *Job) BeginClientRead(bytes int64, deadline time.Time, maxQueueTime time
 
 func (j *Job) awaitDispatch(kind Kind, bytes int64) error {
 	now := j.queue.lockScheduler()
+	if delay := j.queue.scheduler.ReserveOperation(now, j.operation.Class); delay > 0 {
+		j.queue.unlockScheduler()
+		j.Finish()
+		time.Sleep(delay)
+		now = j.queue.lockScheduler()
+	}
 	previous := j.operation
 	j.operation.Kind, j.operation.Bytes = kind, bytes
 	j.queue.scheduler.SubmitOperation(now, &j.operation)

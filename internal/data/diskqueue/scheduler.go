@@ -72,6 +72,7 @@ type Scheduler struct {
 
 	load   loadMeter
 	health healthMeter
+	limit  operationLimit
 }
 
 // NewScheduler returns the scheduler of an idle disk of unknown speed.
@@ -172,6 +173,7 @@ func (s *Scheduler) CompleteOperation(now time.Duration, operation *Operation) {
 	s.models[operation.Kind].addSample(operation.Bytes, diskTime)
 	s.load.addDiskTime(now, operation.Class, diskTime)
 	s.health.addCompletion(operation, diskTime)
+	s.limit.addCompletion(now, operation, diskTime)
 	s.WithdrawOperation(now, operation)
 }
 
