@@ -25,7 +25,7 @@ fi
 run_test() {
 	local seed=$1 test=$2 evidence_directory=$output_directory/$1/$2
 	local loses_power=false
-	[[ $test != TestHistoryUnderDisasters ]] || loses_power=$can_lose_power
+	[[ $test != TestHistoryUnderDisasters && $test != *LogDirectory* ]] || loses_power=$can_lose_power
 	mkdir -p "$evidence_directory"
 	if ! go test ./test/faults -run="$test" -count=1 -v -timeout=1h -exec="$unshare_command" \
 		-args -namespaces -seed="$seed" -episodes=20 -groups=16 -max-archive-lag=1s -evidence="$evidence_directory" \
@@ -39,7 +39,8 @@ run_test() {
 # Each test gets eight cores.
 max_running_count=$((($(nproc) + 7) / 8)) pids=() exit_status=0
 for seed in $(seq "$first_seed" "$last_seed"); do
-	for test in TestHistoryUnderDisasters TestRecoveryUnderFaults TestHistoryUnderFaults TestPartialFaults; do
+	for test in TestHistoryUnderDisasters TestRecoveryUnderFaults TestHistoryUnderFaults TestPartialFaults \
+		TestHistoryUnderLogDirectoryFaults; do
 		run_test "$seed" "$test" &
 		pids+=($!)
 		if ((${#pids[@]} == max_running_count)); then

@@ -319,7 +319,7 @@ func formatStateCounts(states []string) string {
 
 func writeNodeRows(table io.Writer, nodes []statusapi.DataNodeStatus) {
 	fmt.Fprintln(table, "NAME\tSTATE\tZONE\tRACK\tHOST\tWEIGHT\tVNODES\tTARGET\tUNCONFIRMED\tBLOBS\tSTORED\tFREE"+
-		"\tOF SHARE\tDISK BUSY\tFLASH")
+		"\tOF SHARE\tDISK BUSY\tFLASH\tUPLOAD LOG")
 	for _, node := range nodes {
 		vnodes := fmt.Sprint(node.VnodeCount)
 		if node.RetainedVnodes > 0 {
@@ -336,8 +336,19 @@ func writeNodeRows(table io.Writer, nodes []statusapi.DataNodeStatus) {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%.0f\t%d\t%s\t%s\t", node.Name, node.State,
 			formatLabel(node.Zone), formatLabel(node.Rack), formatLabel(node.Host),
 			node.Weight, vnodes, node.TargetVnodes, node.UnconfirmedVnodes, usage, share)
-		fmt.Fprintf(table, "%.0f%%\t%s\n", 100*node.DiskUtilization, formatFlash(node.Flash))
+		fmt.Fprintf(table, "%.0f%%\t%s\t%s\n",
+			100*node.DiskUtilization, formatFlash(node.Flash), formatUploadLog(node.UploadLog))
 	}
+}
+
+func formatUploadLog(log *statusapi.UploadLog) string {
+	switch {
+	case log == nil:
+		return "-"
+	case log.Error != "":
+		return "failed"
+	}
+	return fmt.Sprintf("%s of %s", formatBytes(log.BacklogBytes), formatBytes(log.SizeBytes))
 }
 
 func formatFlash(flash *statusapi.Flash) string {

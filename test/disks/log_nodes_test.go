@@ -56,6 +56,7 @@ func TestNodesRefuseEachOthersLogDirectoriesAndSurviveTheLossOfAll(t *testing.T)
 	})
 	dataNodes, bucket := cluster.ListNames(harness.RoleData), cluster.CreateBucket("photos")
 	expected := bucket.PutRandomObjects("before-", 2, 1000)
+	waitForEmptyUploadLogs(t, cluster)
 	cluster.Kill(dataNodes...)
 	result := cluster.TryRun("data", "--dir", cluster.Dev.GetNodeDirectory("data-1"),
 		"--log-dir", cluster.Dev.GetSSDDirectory("data-2"))

@@ -272,6 +272,8 @@ type DataNodeStatus struct {
 	DiskUtilization float64 `json:"disk_utilization"`
 	// Flash is nil for a node without a flash cache, and for one that is down.
 	Flash *Flash `json:"flash,omitempty"`
+	// UploadLog is nil for a node without a log directory, and for one that is down.
+	UploadLog *UploadLog `json:"upload_log,omitempty"`
 	// Tail is nil for a node that is down.
 	Tail *Tail `json:"tail,omitempty"`
 	// IsRetiring holds until the node is retired, whatever its health.

@@ -65,6 +65,8 @@ type NodeReport struct {
 	// DiskUtilization is the share of the last second in which the disk was busy. Flash is nil without a cache.
 	DiskUtilization float64          `cbor:"70,keyasint,omitempty"`
 	Flash           *statusapi.Flash `cbor:"71,keyasint,omitempty"`
+	// UploadLog is nil without a log directory.
+	UploadLog *statusapi.UploadLog `cbor:"741,keyasint,omitempty"`
 	// Tail is nil from release 0.4.0.
 	Tail *statusapi.Tail `cbor:"520,keyasint,omitempty"`
 

@@ -26,8 +26,9 @@ func (a *Auditor) CheckBlob(ref model.BlobRef, deep bool) error {
 	if err != nil {
 		return err
 	}
-	isInFile := e.GetEndOffset() <= a.getFileSize(e.Segment)
-	if deep || !isInFile || e.IsCorrupt() {
+	isLogged := e.Segment.IsInUploadLog()
+	isInFile := isLogged || e.GetEndOffset() <= a.getFileSize(e.Segment)
+	if deep || isLogged || !isInFile || e.IsCorrupt() {
 		// Verify also follows a record that compaction has moved meanwhile.
 		err = a.store.Verify(ref.ID)
 	}

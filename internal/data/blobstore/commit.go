@@ -35,10 +35,12 @@ func (s *Store) PutWithOptions(blob Blob, options WriteOptions, done func(error)
 	request := writeRequest{WriteOptions: options, blob: blob, done: done}
 	err := s.checkWrite(&request)
 	if err == nil {
-		err = s.checkDeadline(options.Deadline)
+		err = s.verifyRequest(&request)
 	}
-	if err == nil {
-		err = s.queueWrite(request)
+	if err == nil && !s.tryLogWrite(request) {
+		if err = s.checkDeadline(options.Deadline); err == nil {
+			err = s.queue.push(request)
+		}
 	}
 	if err != nil {
 		done(err)
@@ -93,6 +95,14 @@ func (s *Store) checkDeadline(deadline time.Time) error {
 }
 
 func (s *Store) queueWrite(request writeRequest) error {
+	if err := s.verifyRequest(&request); err != nil {
+		return err
+	}
+	return s.queue.push(request)
+}
+
+// verifyRequest checks the blob's bytes, and sets the request's table and padding.
+func (s *Store) verifyRequest(request *writeRequest) error {
 	var crc uint32
 	crc, request.table = segment.ComputeBlockChecksums(request.blob.Data)
 	if ref, size := request.blob.Ref, len(request.blob.Data); crc != ref.CRC || size != int(ref.Size) {
@@ -104,7 +114,7 @@ func (s *Store) queueWrite(request writeRequest) error {
 		recordBytes := int64(request.blob.GetRecordSize())
 		request.paddingBytes = int(s.directory.geometry.AlignUp(recordBytes) - recordBytes)
 	}
-	return s.queue.push(request)
+	return nil
 }
 
 // runCommitLoop commits when the disk's queue says so, and spaces the commits of overlapping small writes.
@@ -115,7 +125,7 @@ func (s *Store) runCommitLoop() {
 		if _, requestCount := s.queue.getBacklog(); requestCount > 0 {
 			commit, plan := s.waitUntilCommitIsDue(startTime)
 			startTime = time.Now()
-			committed, remaining := s.finishCommit(commit, plan)
+			committed, remaining := s.finishCommit(commit, plan, s.planDeferredWrite(commit).PieceBytes)
 			time.Sleep(pacer.computeInterval(startTime, committed, remaining) - time.Since(startTime))
 		} else if _, isOpen := <-s.queue.wakeup; !isOpen {
 			return
@@ -123,21 +133,32 @@ func (s *Store) runCommitLoop() {
 	}
 }
 
-// waitUntilCommitIsDue begins the next commit, and adds background writes to it meanwhile. These so use the disk's
-// idle time, and neither lengthen the clients' wait nor cost an fsync. journal/repair-speed.md has the measurements.
+// waitUntilCommitIsDue begins the next commit, and adds logged blobs and background writes to it meanwhile. These so
+// use the disk's idle time, and neither lengthen the clients' wait nor cost an fsync. journal/repair-speed.md has the
+// measurements.
 func (s *Store) waitUntilCommitIsDue(previousStartTime time.Time) (commit *openCommit, plan diskqueue.CommitPlan) {
 	for isOpen := true; isOpen && (commit == nil || !commit.needsSync); {
 		backlog, _ := s.queue.getBacklog()
 		backlog.IdleTime = min(time.Since(previousStartTime), time.Hour)
-		plan = s.options.Queue.PlanCommit(backlog)
-		if plan.Delay <= 0 || backlog.ClientBytes >= maxBatchBytes {
+		deferred := s.planDeferredWrite(commit)
+		plan = diskqueue.CommitPlan{Delay: deferred.Delay}
+		if backlog.ClientBytes+backlog.BackgroundBytes > 0 || commit.hasBackgroundWrites() {
+			if plan = s.options.Queue.PlanCommit(backlog); plan.Delay <= 0 || backlog.ClientBytes >= maxBatchBytes {
+				break
+			}
+		}
+		if deferred.NeedsSync {
 			break
 		}
-		if plan.EarlyBytes > 0 && backlog.BackgroundBytes >= minDirectBytes {
+		if deferred.PieceBytes > 0 || (plan.EarlyBytes > 0 && backlog.BackgroundBytes >= minDirectBytes) {
 			if commit == nil {
 				commit = s.beginCommit()
 			}
-			s.extendCommit(commit, s.queue.popBackground(plan.EarlyBytes, &commit.abandoned), true)
+			if deferred.PieceBytes > 0 {
+				s.extendCommit(commit, s.queue.popLogged(deferred.PieceBytes), true)
+			} else {
+				s.extendCommit(commit, s.queue.popBackground(plan.EarlyBytes, &commit.abandoned), true)
+			}
 			continue
 		}
 		if commit != nil {
@@ -145,7 +166,7 @@ func (s *Store) waitUntilCommitIsDue(previousStartTime time.Time) (commit *openC
 		}
 		select {
 		case _, isOpen = <-s.queue.wakeup:
-		case <-time.After(plan.Delay):
+		case <-time.After(min(plan.Delay, deferred.Delay)):
 		}
 	}
 	if commit == nil {
@@ -186,7 +207,7 @@ func (s *Store) isErasureBehind() bool {
 func (s *Store) CommitQueuedWrites() {
 	s.queue.flushDeferred()
 	for requestCount := 1; requestCount > 0; _, requestCount = s.queue.getBacklog() {
-		s.finishCommit(s.beginCommit(), diskqueue.CommitPlan{MaxBackgroundBytes: maxBatchBytes})
+		s.finishCommit(s.beginCommit(), diskqueue.CommitPlan{MaxBackgroundBytes: maxBatchBytes}, maxBatchBytes)
 	}
 }
 

@@ -24,6 +24,8 @@ type WriteOptions struct {
 	IsBackground bool
 	// IsDeferred lets a background write wait until such writes reach minPackedBytes, or until EnsureCommit.
 	IsDeferred bool
+	// MayUseUploadLog lets a client's write succeed once it is durable in the upload log.
+	MayUseUploadLog bool
 	// Deadline and Caller are optional. The write is refused if it cannot be durable by Deadline, and is
 	// dropped if its caller has left before its commit.
 	Deadline time.Time
@@ -43,9 +45,12 @@ type writeRequest struct {
 	table []byte
 	// paddingBytes fill the last block of the record.
 	paddingBytes int
-	// source is set by compaction: the copy takes effect only if the catalog still refers to source.
+	// source is set by compaction and the destager: the copy takes effect only if the catalog still refers to source.
 	source *segment.Entry
-	done   func(error)
+	// loggedAt and onWritten are set by the destager. onWritten precedes done, and ends the use of the blob's memory.
+	loggedAt  time.Time
+	onWritten func()
+	done      func(error)
 }
 
 func (r *writeRequest) getPaddedSize() int { return r.blob.GetRecordSize() + r.paddingBytes }
@@ -116,6 +121,8 @@ type commitQueue struct {
 
 	mutex               sync.Mutex
 	clients, background requestList
+	// logged holds the copies from the upload log.
+	logged requestList
 	// deferred holds the background writes that no commit may take yet.
 	deferred requestList
 	// clientsQueuedAt is when the oldest write of clients began.
@@ -131,7 +138,9 @@ func (q *commitQueue) push(request writeRequest) error {
 		return newClosedError()
 	}
 	list, startedAt := &q.clients, time.Now().Add(-request.Age)
-	if request.IsBackground {
+	if request.onWritten != nil {
+		list = &q.logged
+	} else if request.IsBackground {
 		list = &q.background
 	} else if len(list.requests) == 0 || startedAt.Before(q.clientsQueuedAt) {
 		q.clientsQueuedAt = startedAt
@@ -152,6 +161,14 @@ func (q *commitQueue) push(request writeRequest) error {
 	return nil
 }
 
+func (q *commitQueue) notifyCommitter() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.closed {
+		wait.Notify(q.wakeup)
+	}
+}
+
 // flushDeferred makes the deferred writes available to the next commit.
 func (q *commitQueue) flushDeferred() {
 	q.mutex.Lock()
@@ -167,9 +184,11 @@ func (q *commitQueue) flushDeferredLocked() {
 	}
 }
 
-// popBatch removes the requests of the next write, and deducts the background's part from plan. It adds
-// the requests in front of them whose callers have left to abandoned.
-func (q *commitQueue) popBatch(plan *diskqueue.CommitPlan, abandoned *requestList) (batch requestList) {
+// popBatch removes the requests of the next write, with about loggedBytes from the upload log, and deducts the
+// background's part from plan. It adds the requests in front of them whose callers have left to abandoned.
+func (q *commitQueue) popBatch(
+	plan *diskqueue.CommitPlan, loggedBytes int64, abandoned *requestList,
+) (batch requestList) {
 	// After this many batches without a background write, which long batches would starve, the next starts with one.
 	const maxClientBatchCount = 7
 	q.mutex.Lock()
@@ -179,15 +198,41 @@ func (q *commitQueue) popBatch(plan *diskqueue.CommitPlan, abandoned *requestLis
 	}
 	firstClientIndex := len(batch.requests)
 	q.clients.moveRequests(&batch, abandoned, maxBatchBytes)
+	if loggedBytes > 0 {
+		q.logged.moveRequests(&batch, abandoned, loggedBytes)
+	}
 	if batch.hasLargeRecord() {
-		// Concurrent transfers have interleaved the runs, which a repair should find in one piece each.
-		slices.SortStableFunc(batch.requests[firstClientIndex:], func(a, b writeRequest) int {
-			return cmp.Compare(a.blob.Ref.ID.GetRun(), b.blob.Ref.ID.GetRun())
-		})
+		sortByRun(batch.requests[firstClientIndex:])
 	}
 	q.disk.SetQueuedWriteBytes(int64(q.clients.bytes))
 	plan.MaxBackgroundBytes -= q.moveBackground(&batch, abandoned, plan.MaxBackgroundBytes)
 	return batch
+}
+
+// sortByRun undoes the interleaving by concurrent transfers, so that a repair finds each run in one piece.
+func sortByRun(requests []writeRequest) {
+	slices.SortStableFunc(requests, func(a, b writeRequest) int {
+		return cmp.Compare(a.blob.Ref.ID.GetRun(), b.blob.Ref.ID.GetRun())
+	})
+}
+
+// popLogged is popBatch for about limitBytes from the upload log alone.
+func (q *commitQueue) popLogged(limitBytes int64) (batch requestList) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.logged.moveRequests(&batch, nil, limitBytes)
+	sortByRun(batch.requests)
+	return batch
+}
+
+// getLoggedBacklog returns the size of the waiting copies from the upload log, and the age of the oldest.
+func (q *commitQueue) getLoggedBacklog() (totalBytes int64, age time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.logged.requests) == 0 {
+		return 0, 0
+	}
+	return int64(q.logged.bytes), time.Since(q.logged.requests[0].loggedAt)
 }
 
 // popBackground is popBatch for about limitBytes of background writes alone.
@@ -215,7 +260,7 @@ func (q *commitQueue) getBacklog() (_ diskqueue.CommitBacklog, requestCount int)
 	return diskqueue.CommitBacklog{
 		ClientBytes: int64(q.clients.bytes), BackgroundBytes: int64(q.background.bytes),
 		ClientWaitTime: time.Since(q.clientsQueuedAt),
-	}, len(q.clients.requests) + len(q.background.requests)
+	}, len(q.clients.requests) + len(q.background.requests) + len(q.logged.requests)
 }
 
 // close refuses further writes and waits for the commit goroutine. It reports whether the queue was open.

@@ -42,7 +42,7 @@ func TestClientWritesPrecedeBackgroundWritesAndDoNotStarveThem(t *testing.T) {
 	backgroundCount := 0
 	for range 24 {
 		plan := diskqueue.CommitPlan{MaxBackgroundBytes: maxBatchBytes}
-		batch := queue.popBatch(&plan, &requestList{})
+		batch := queue.popBatch(&plan, 0, &requestList{})
 		require.Len(t, batch.requests, 1)
 		if batch.requests[0].IsBackground {
 			backgroundCount++
@@ -59,7 +59,7 @@ func TestBatchKeepsTheBlobsOfARunTogether(t *testing.T) {
 		require.NoError(t, queue.push(writeRequest{blob: blob}))
 	}
 	var runs []uint32
-	for _, request := range queue.popBatch(&diskqueue.CommitPlan{}, &requestList{}).requests {
+	for _, request := range queue.popBatch(&diskqueue.CommitPlan{}, 0, &requestList{}).requests {
 		runs = append(runs, request.blob.Ref.ID.GetRun())
 	}
 	require.Equal(t, []uint32{1, 1, 2, 2}, runs)
@@ -84,7 +84,7 @@ func TestEarlyCopyCountsOnlyAfterTheFsyncOfItsCommit(t *testing.T) {
 		require.Empty(t, results)
 		require.Zero(t, store.GetUsage().Blobs)
 
-		store.finishCommit(commit, plan)
+		store.finishCommit(commit, plan, 0)
 		if syncErr == nil {
 			require.NoError(t, <-results)
 			requireStored(t, store, blob)
@@ -124,7 +124,7 @@ func TestBatchesShareOneFsyncAndAFailedOneSparesTheEarlierOnes(t *testing.T) {
 	options := Options{FS: fs, Directory: t.TempDir(), ManualCommit: true}
 	store = openStore(t, options)
 	queueBlob()
-	store.finishCommit(store.beginCommit(), diskqueue.CommitPlan{MaxDuration: time.Hour})
+	store.finishCommit(store.beginCommit(), diskqueue.CommitPlan{MaxDuration: time.Hour}, 0)
 	if store.writer.directFile == nil {
 		t.Skip("the file system has no direct I/O")
 	}

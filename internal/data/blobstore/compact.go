@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/catalog"
 	"photostore/internal/data/diskqueue"
@@ -302,7 +300,7 @@ func (s *Store) planCopies(
 			if !isVerified {
 				job := s.options.Queue.NewJob(diskqueue.Routine)
 				defer job.Finish()
-				beginCachedRead(job, file.(vfs.File), current.GetExtent())
+				beginCachedRead(job, file, current.GetExtent())
 				blob, err = s.readRecord(file, current, make([]byte, current.GetRecordSize()))
 			}
 			if err == nil {

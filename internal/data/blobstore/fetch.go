@@ -6,8 +6,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/diskqueue"
@@ -29,7 +27,7 @@ func (s *Store) FetchBlobs(
 			visit(indexes[position], blob, err)
 		}
 		count := 1
-		if s.isRecordResident(entries[0]) {
+		if entries[0].Segment.IsInUploadLog() || s.isRecordResident(entries[0]) {
 			readAlone(0)
 		} else {
 			count = countFetchRun(entries, s.options.Queue.GetRunBytes(), s.options.Queue.GetSeekBytes())
@@ -103,7 +101,7 @@ func (s *Store) readWithLabel(class diskqueue.Class, ref model.BlobRef, memory [
 	job := s.options.Queue.NewJob(class)
 	defer job.Finish()
 	err = s.readBlob(ref.ID, fromCache, func(file io.ReaderAt, e segment.Entry) (err error) {
-		beginCachedRead(job, file.(vfs.File), e.GetExtent())
+		beginCachedRead(job, file, e.GetExtent())
 		blob, err = s.readRecord(file, e, slices.Grow(memory[:0], e.GetRecordSize())[:e.GetRecordSize()])
 		return err
 	})

@@ -11,14 +11,20 @@ type openCommit struct {
 	job                        *diskqueue.Job
 	written, failed, abandoned requestList
 	writeErr                   error
+	startTime                  time.Time
+	// loggedBytes is the part of written that is from the upload log.
+	loggedBytes int
 	// needsSync means that no further write can join the commit.
 	needsSync bool
 }
 
 func (s *Store) beginCommit() *openCommit {
 	s.commitMutex.Lock()
-	return &openCommit{job: s.options.Queue.NewJob(diskqueue.Commit)}
+	return &openCommit{job: s.options.Queue.NewJob(diskqueue.Commit), startTime: time.Now()}
 }
+
+// hasBackgroundWrites may be called on nil, and until the commit is due.
+func (c *openCommit) hasBackgroundWrites() bool { return c != nil && c.written.bytes > c.loggedBytes }
 
 // extendCommit writes batch. Only a direct write can be followed by another, because a buffered one reaches
 // the disk in the fsync.
@@ -31,6 +37,12 @@ func (s *Store) extendCommit(commit *openCommit, batch requestList, prefersDirec
 		commit.written.addRequests(batch)
 		commit.needsSync = !prefersDirect || s.writer.directFile == nil || s.writer.isFull()
 	}
+	for index := range batch.requests {
+		if request := &batch.requests[index]; request.onWritten != nil {
+			commit.loggedBytes += request.getPaddedSize()
+			request.onWritten()
+		}
+	}
 }
 
 // finishCommit adds the waiting writes, syncs and answers them all. It returns the sizes of the commit and of the
@@ -38,15 +50,18 @@ func (s *Store) extendCommit(commit *openCommit, batch requestList, prefersDirec
 //
 // The writes that arrive during the transfer of a large record join its commit. They would otherwise wait for
 // its fsync and for the whole next commit. journal/hard-disk-commits.md has the measurements.
-func (s *Store) finishCommit(commit *openCommit, plan diskqueue.CommitPlan) (committed, remaining queueSize) {
-	if commit.written.bytes > 0 {
+// About loggedBytes from the upload log share the first write, so that a stream of clients does not starve them.
+func (s *Store) finishCommit(
+	commit *openCommit, plan diskqueue.CommitPlan, loggedBytes int64,
+) (committed, remaining queueSize) {
+	if commit.hasBackgroundWrites() {
 		plan.MaxBackgroundBytes = 0 // The background writes have had their part.
 	}
 	// A burst that exceeds one batch gets a second one in any case, or its rest would wait for a whole commit.
 	backlog, _ := s.queue.getBacklog()
 	minBytes := int(min(backlog.ClientBytes, maxBatchBytes))
-	for deadline := time.Now().Add(plan.MaxDuration); !commit.needsSync; {
-		batch := s.queue.popBatch(&plan, &commit.abandoned)
+	for deadline := time.Now().Add(plan.MaxDuration); !commit.needsSync; loggedBytes = 0 {
+		batch := s.queue.popBatch(&plan, loggedBytes, &commit.abandoned)
 		s.extendCommit(commit, batch, batch.hasLargeRecord())
 		commit.needsSync = commit.needsSync || (!time.Now().Before(deadline) && commit.written.bytes >= minBytes)
 	}

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"io"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
@@ -57,11 +55,11 @@ func (s *Store) GetLabel(id model.BlobID) (blob Blob, err error) {
 		dataStart := int64(e.Offset) + segment.HeaderSize
 		dataEnd := dataStart + int64(e.GetSize())
 		content := make([]byte, e.GetRecordSize()-e.GetSize())
-		beginCachedRead(job, file.(vfs.File), segment.Extent{Start: int64(e.Offset), End: dataStart})
+		beginCachedRead(job, file, segment.Extent{Start: int64(e.Offset), End: dataStart})
 		if err := readFull(file, int64(e.Offset), content[:segment.HeaderSize]); err != nil {
 			return err
 		}
-		beginCachedRead(job, file.(vfs.File), segment.Extent{Start: dataEnd, End: e.GetEndOffset()})
+		beginCachedRead(job, file, segment.Extent{Start: dataEnd, End: e.GetEndOffset()})
 		if err := readFull(file, dataEnd, content[segment.HeaderSize:]); err != nil {
 			return err
 		}
@@ -81,8 +79,12 @@ func (s *Store) GetLabel(id model.BlobID) (blob Blob, err error) {
 // corrupt flag, which a transient read error or a damaged page in the cache may have set.
 func (s *Store) Verify(id model.BlobID) error {
 	return s.readBlob(id, fromMedium, func(file io.ReaderAt, e segment.Entry) error {
-		err := s.options.Queue.RunOperation(diskqueue.Repair, diskqueue.Read, int64(e.GetRecordSize()),
-			func() error { return s.verifyRecord(file, e) })
+		job := s.options.Queue.NewJob(diskqueue.Repair)
+		if !e.Segment.IsInUploadLog() {
+			job.BeginOperation(diskqueue.Read, int64(e.GetRecordSize()))
+		}
+		err := s.verifyRecord(file, e)
+		job.Finish()
 		if err == nil && e.IsCorrupt() {
 			s.evictRecord(e)
 			s.setCorrupt(e, false)
@@ -130,6 +132,12 @@ func (s *Store) readBlob(id model.BlobID, source readSource, read func(io.Reader
 		if err != nil {
 			return err
 		}
+		if e.Segment.IsInUploadLog() {
+			if isMoved, err := s.readLoggedBlob(e, read); !isMoved {
+				return err
+			}
+			continue
+		}
 		err = s.readSegment(e.Segment, source, func(file io.ReaderAt) error { return read(file, e) })
 		switch {
 		case model.CodeOf(err) != model.CodeInternal:
@@ -157,8 +165,7 @@ func (s *Store) setCorrupt(e segment.Entry, corrupt bool) bool {
 	if !found || !current.IsSameRecord(e) {
 		return false
 	}
-	if current.IsCorrupt() != corrupt {
-		seg := s.catalog.Segments[e.Segment]
+	if seg := s.catalog.Segments[e.Segment]; seg != nil && current.IsCorrupt() != corrupt {
 		seg.HasUnsavedFlags, s.catalog.ChangedSegments[seg.Number] = true, seg
 	}
 	s.catalog.PutEntry(e.WithCorruptFlag(corrupt))

@@ -3,6 +3,8 @@ package blobstore
 // Background work reads neighbouring records in one run, with one seek.
 
 import (
+	"io"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/buffer"
@@ -13,8 +15,8 @@ import (
 
 // beginCachedRead begins the operation of a read through the page cache. A hit must not teach the
 // queue that the disk is fast.
-func beginCachedRead(job *diskqueue.Job, file vfs.File, pages segment.Extent) {
-	if job != nil && isResident(file, pages) {
+func beginCachedRead(job *diskqueue.Job, file io.ReaderAt, pages segment.Extent) {
+	if segmentFile, isOnDisk := file.(vfs.File); !isOnDisk || (job != nil && isResident(segmentFile, pages)) {
 		job.Finish()
 	} else {
 		job.BeginOperation(diskqueue.Read, pages.GetSize())

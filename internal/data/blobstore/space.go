@@ -97,7 +97,7 @@ func (s *Store) computeAvailableBytes() int64 {
 	if s.space.isOutOfInodes {
 		return 0
 	}
-	return max(0, min(s.space.freeBytes, s.computeCapacityBytes()-s.catalog.AllocatedBytes))
+	return max(0, min(s.space.freeBytes, s.computeCapacityBytes()-s.catalog.AllocatedBytes)-s.catalog.Logged.Bytes)
 }
 
 // reportDeletedBytes calls Options.OnErasureDue if recordBytes of further deletions make an erasure due.

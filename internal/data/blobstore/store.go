@@ -14,6 +14,8 @@
 // No append touches a block of a live record (batch_layout.go). An erasure does so only among packed records,
 // and the block's content is then durable in another file first (double_write.go).
 //
+// A new blob may be durable in a log on an SSD first (upload_log.go).
+//
 // Recovery, the scrub and Verify read the medium and not the page cache (readMedium).
 //
 // docs/formats.md specifies the files. All methods are safe for concurrent use.
@@ -83,6 +85,9 @@ type Store struct {
 	directory *directory
 	readers   *readerCache
 	queue     commitQueue
+
+	// destager is nil without an upload log.
+	destager atomic.Pointer[destager]
 
 	admission cacheAdmission
 
@@ -159,6 +164,7 @@ func Open(options Options) (*Store, error) {
 // Close commits the queued writes and deletions and releases the directory. Later writes and reads
 // fail with CodeUnavailable.
 func (s *Store) Close() error {
+	s.CloseUploadLog()
 	if !s.queue.close() {
 		return nil
 	}

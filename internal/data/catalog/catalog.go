@@ -129,6 +129,8 @@ type Catalog struct {
 	PaddingBytes              int64
 	// RecoveryLog is the part of Total that belongs to the recovery log.
 	RecoveryLog model.Digest
+	// Logged is the part of Total that is in the upload log, whose files are not in Segments.
+	Logged model.Digest
 	// ChangedSegments holds the segments that lost a record since CompactStep last found no work
 	// in them, so an idle store examines none.
 	ChangedSegments map[segment.Number]*Segment
@@ -177,6 +179,13 @@ func (c *Catalog) updateCounters(p *partition, e segment.Entry, sign int) {
 	if e.ID.IsOfRecoveryLog() {
 		e.UpdateDigest(&c.RecoveryLog, sign)
 	}
+	if e.IsCorrupt() {
+		c.CorruptCount += sign
+	}
+	if e.Segment.IsInUploadLog() {
+		e.UpdateDigest(&c.Logged, sign)
+		return
+	}
 	recordBytes := int64(sign * e.GetRecordSize())
 	c.LiveBytes += recordBytes
 	s := c.Segments[e.Segment]
@@ -187,7 +196,6 @@ func (c *Catalog) updateCounters(p *partition, e segment.Entry, sign int) {
 	s.LiveCount += sign
 	if e.IsCorrupt() {
 		s.CorruptCount += sign
-		c.CorruptCount += sign
 	}
 }
 
@@ -214,7 +222,7 @@ func (c *Catalog) PutEntry(e segment.Entry) {
 	}
 }
 
-// DeleteEntry returns the padded size of the blob's record, or zero if the blob is missing.
+// DeleteEntry returns the padded size of the blob's record, or zero if no segment has the blob.
 func (c *Catalog) DeleteEntry(id model.BlobID) (recordBytes int64) {
 	partitionID := id.Partition(c.PartitionCount)
 	index, found := searchEntries(c.GetEntries(partitionID), id)
@@ -222,7 +230,9 @@ func (c *Catalog) DeleteEntry(id model.BlobID) (recordBytes int64) {
 		return 0
 	}
 	p := c.partitions[partitionID]
-	recordBytes = c.Segments[p.entries[index].Segment].GetPaddedExtent(p.entries[index]).GetSize()
+	if e := p.entries[index]; !e.Segment.IsInUploadLog() {
+		recordBytes = c.Segments[e.Segment].GetPaddedExtent(e).GetSize()
+	}
 	c.updateCounters(p, p.entries[index], -1)
 	c.DiscardRecord(p.entries[index])
 	if p.removeEntry(index); len(p.entries) == 0 {
@@ -233,6 +243,9 @@ func (c *Catalog) DeleteEntry(id model.BlobID) (recordBytes int64) {
 
 // DiscardRecord schedules the deletion of a record that the catalog does not refer to.
 func (c *Catalog) DiscardRecord(e segment.Entry) {
+	if e.Segment.IsInUploadLog() {
+		return // Its file is removed as a whole.
+	}
 	s := c.Segments[e.Segment]
 	s.UnsyncedDeletions = append(s.UnsyncedDeletions, e)
 	s.DeletedCount++

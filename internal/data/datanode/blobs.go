@@ -55,7 +55,9 @@ func (n *node) handlePut(
 	if payload != nil {
 		blob.Data = payload.Bytes
 	}
-	options := blobstore.WriteOptions{Deadline: responder.GetDeadline(), Caller: responder}
+	options := blobstore.WriteOptions{
+		Deadline: responder.GetDeadline(), Caller: responder, MayUseUploadLog: request.MayUseUploadLog,
+	}
 	if !options.Deadline.IsZero() {
 		options.Age = max(wire.PutBlobTimeout-options.Deadline.Sub(receivedAt), 0)
 	}

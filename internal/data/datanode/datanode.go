@@ -83,6 +83,11 @@ type node struct {
 	load         loadMeter
 	reachability reachability
 
+	// logFS has the log directory, and fails every request if that was unavailable at the start.
+	logFS vfs.FS
+	// uploadLossHandler is reconciler. A loss before that exists is found by its first comparison.
+	uploadLossHandler atomic.Pointer[reconcile.Reconciler]
+
 	// flash is nil without a cache.
 	flash       *flashcache.Cache
 	formerFlash formerFlash
@@ -138,6 +143,8 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, closeTail()) }()
+	n.openUploadLog(&config)
+	defer n.store.CloseUploadLog() // It needs the lock of the log directory.
 	n.anchor = logdir.OpenAnchor(config.FS, config.Directory, config.Logger)
 	defer n.startFlash(&config)()
 	listener, err := net.Listen("tcp", config.ListenAddress)
@@ -164,6 +171,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		Registration: n.registration, Store: n.store, Reconciler: n.reconciler, States: n.meta, Logger: config.Logger,
 	})
 	n.tail.restoreWitness()
+	n.uploadLossHandler.Store(n.reconciler)
 	n.maintainer = NewMaintainer(MaintainerConfig{
 		Store: n.store, GetSettings: n.reconciler.GetSettings,
 		ScrubInterval: cmp.Or(config.ScrubInterval, DefaultScrubInterval),

@@ -186,9 +186,10 @@ func (n *node) isFlashErasing() bool {
 	return statistics.IsErasing && statistics.Failure == nil
 }
 
-// waitUntilErased covers the disk and every flash directory that it has had.
+// waitUntilErased covers the upload log, the disk and every flash directory that it has had.
 func (n *node) waitUntilErased(ctx context.Context) error {
-	if err := errors.Join(n.store.WaitUntilErased(ctx), n.formerFlash.waitUntilErased(ctx)); err != nil {
+	logErr := n.store.WaitUntilUploadLogIsErased(ctx)
+	if err := errors.Join(logErr, n.store.WaitUntilErased(ctx), n.formerFlash.waitUntilErased(ctx)); err != nil {
 		return err
 	}
 	if n.flash == nil {

@@ -72,6 +72,7 @@ func (n *node) addHealth(report *wire.NodeReport) {
 	report.IsSlow, report.IsHung = health.isSlow, health.isHung
 	report.DiskUtilization, report.Flash = n.queue.GetUtilization().GetTotal(), n.describeFlash()
 	report.NeedsErasure = report.NeedsErasure || n.isFlashErasing()
+	n.addUploadLog(report)
 	if report.DiskError == "" && health.isStalled {
 		report.DiskError = "the disk has completed no request for " + (stalledSampleCount * sampleInterval).String()
 	}

@@ -1,6 +1,6 @@
 package datanode
 
-// A read that the flash cache does not serve takes one of three paths:
+// A read that the flash cache and the upload log do not serve takes one of three paths:
 //
 //   - A small read whose pages are cached is answered on its connection's goroutine.
 //   - A MethodGetSealedBlob call is answered outside TLS, and the gateway verifies the bytes. If the
@@ -65,7 +65,7 @@ func (n *node) startRead(read readRequest) {
 
 // readFromDisk answers a checked read from the page cache or from the disk. It does not block.
 func (n *node) readFromDisk(read readRequest) {
-	if !n.tryReadInline(read) {
+	if read.stored.IsInUploadLog() || !n.tryReadInline(read) {
 		n.startQueuedRead(read)
 	}
 }
@@ -105,6 +105,10 @@ func (n *node) startQueuedRead(read readRequest) {
 	}
 	n.handlers.Go(func() {
 		defer n.queuedReadCount.Add(-1)
+		if read.stored.IsInUploadLog() {
+			n.readFromUploadLog(read)
+			return
+		}
 		var pages blobstore.FileRange
 		isCached := false
 		if read.Length >= wire.BulkPayloadSize {

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -54,6 +56,12 @@ func (c LogConfig) validate() error {
 	return nil
 }
 
+func (c LogConfig) getSizeBytes() int64 { return cmp.Or(c.SizeBytes, defaultLogBytes) }
+
+func (c LogConfig) getTailBytes() int64 {
+	return min(c.getSizeBytes()/logShareDivisor, logtail.MaxSizeBytes)
+}
+
 // tailServer serves the node's part of the recovery log. It depends on no metadata node.
 type tailServer struct {
 	node            *node
@@ -67,22 +75,34 @@ type tailServer struct {
 	release atomic.Pointer[recoverylog.Position]
 }
 
-// openTail sets n.tail.
+// openTail sets n.tail and n.logFS.
 func (n *node) openTail(config *Config) (closeTail func() error, err error) {
 	disk := n.store.GetIdentity().DiskID
 	if config.Log.Directory != "" && config.Log.Directory == config.Flash.Directory {
 		return nil, fmt.Errorf("--log-dir and --flash-dir are both %s; use two directories", config.Log.Directory)
 	}
+	n.logFS = config.FS
 	lock, err := logdir.Open(logdir.Options{
 		FS: config.FS, DataDirectory: config.Directory, Disk: disk, Path: config.Log.Directory, Logger: n.logger,
-		MoveFiles: func(source, destination string) error { return logtail.Move(config.FS, source, destination) },
+		MoveFiles: func(source, destination string) error {
+			if err := n.drainFormerUploadLog(config, source); err != nil {
+				return err
+			}
+			return logtail.Move(config.FS, source, destination)
+		},
 	})
-	if err != nil {
+	if errors.Is(err, logdir.ErrUnavailable) {
+		// Twelve disks must not stay down with their SSD. Its files stay as they are, in case it returns.
+		n.logger.Error("running without the log directory; restart the node when it is back", "error", err)
+		cause := errors.New(err.Error()) // It must not pass for a missing file.
+		n.logFS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(errorfs.Op) error { return cause }))
+		lock = io.NopCloser(nil)
+	} else if err != nil {
 		return nil, err
 	}
 	options := logtail.Options{
-		FS: config.FS, Directory: config.Log.Directory, Disk: disk, Logger: n.logger, DrawID: model.DrawID,
-		MaxSizeBytes: min(cmp.Or(config.Log.SizeBytes, defaultLogBytes)/logShareDivisor, logtail.MaxSizeBytes),
+		FS: n.logFS, Directory: config.Log.Directory, Disk: disk, Logger: n.logger, DrawID: model.DrawID,
+		MaxSizeBytes: config.Log.getTailBytes(),
 	}
 	if options.Directory == "" {
 		options.Directory, options.Queue = config.Directory, n.queue

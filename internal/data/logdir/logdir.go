@@ -5,27 +5,50 @@
 package logdir
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
+	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/fsync"
 	"photostore/internal/base/nodedir"
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/uploadlog"
 )
 
 const (
-	// ownerFileName is in the log directory, and referenceFileName in the data directory.
-	ownerFileName     = "owner"
+	// OwnerFileName is in the log directory, and never changes. referenceFileName is in the data directory.
+	OwnerFileName     = "owner"
 	referenceFileName = "log-directory"
 	lockFileName      = "lock"
 	temporarySuffix   = ".new"
 )
+
+// ErrUnavailable marks the errors of Open that come from the SSD and not from the configuration. Open has then changed
+// nothing, so a later start finds the directory as it is.
+var ErrUnavailable = errors.New("the directory is unavailable")
+
+// markUnavailable returns nil for nil.
+func markUnavailable(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrUnavailable, err)
+}
+
+func isDeviceError(err error) bool {
+	return slices.ContainsFunc([]syscall.Errno{
+		syscall.EIO, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, syscall.ENODEV, syscall.ENXIO, syscall.EUCLEAN,
+		syscall.EBADMSG,
+	}, func(target syscall.Errno) bool { return errors.Is(err, target) })
+}
 
 // binding is the content of both files.
 type binding struct {
@@ -53,6 +76,9 @@ func Open(options Options) (_ io.Closer, err error) {
 	current, lock := binding{Disk: options.Disk}, io.Closer(io.NopCloser(nil))
 	if options.Path != "" {
 		if current, lock, err = options.claimDirectory(); err != nil {
+			if isDeviceError(err) && !errors.Is(err, ErrUnavailable) {
+				err = markUnavailable(err)
+			}
 			return nil, fmt.Errorf("--log-dir %s: %w", options.Path, err)
 		}
 	}
@@ -75,7 +101,7 @@ func (o *Options) claimDirectory() (owner binding, lock io.Closer, err error) {
 	owner, isNew, err := o.checkOwner()
 	if err == nil && isNew {
 		owner = binding{Disk: o.Disk, ID: model.DrawID()}
-		err = o.writeBinding(o.FS.PathJoin(o.Path, ownerFileName), owner)
+		err = o.writeBinding(o.FS.PathJoin(o.Path, OwnerFileName), owner)
 	}
 	if err != nil {
 		return binding{}, nil, errors.Join(err, lock.Close())
@@ -85,13 +111,18 @@ func (o *Options) claimDirectory() (owner binding, lock io.Closer, err error) {
 }
 
 func (o *Options) checkOwner() (owner binding, isNew bool, err error) {
-	owner, err = o.readBinding(o.FS.PathJoin(o.Path, ownerFileName))
+	owner, err = o.readBinding(o.FS.PathJoin(o.Path, OwnerFileName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		isOwn := func(name string) bool { return name == lockFileName || name == ownerFileName+temporarySuffix }
-		return binding{}, true, errors.Join(nodedir.CheckMounted(o.Path), nodedir.CheckEmpty(o.FS, o.Path, isOwn))
+		// A running node may have created a file of its upload log while the directory was being emptied.
+		isOwn := func(name string) bool {
+			return name == lockFileName || name == OwnerFileName+temporarySuffix || uploadlog.IsFileName(name)
+		}
+		return binding{}, true, cmp.Or(markUnavailable(nodedir.CheckMounted(o.Path)),
+			nodedir.CheckEmpty(o.FS, o.Path, isOwn))
+	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.ENOTDIR):
 	case err != nil:
-		err = fmt.Errorf("%w; empty the directory, or start the node without it", err)
+		err = markUnavailable(fmt.Errorf("%w; empty the directory, or start the node without it", err))
 	case owner.Disk != o.Disk:
 		err = fmt.Errorf("the directory belongs to disk %016x, but %s is disk %016x; each data node needs its own. "+
 			"If the other disk is gone for good, empty the directory", owner.Disk, o.DataDirectory, o.Disk)
@@ -123,7 +154,7 @@ func (o *Options) switchDirectory(current binding) error {
 
 func (o *Options) moveFiles(former, current binding) error {
 	if former.ID != 0 {
-		owner, err := o.readBinding(o.FS.PathJoin(former.Path, ownerFileName))
+		owner, err := o.readBinding(o.FS.PathJoin(former.Path, OwnerFileName))
 		if err != nil || owner.ID != former.ID {
 			o.Logger.Error("the former log directory is missing or was exchanged; its files count as lost",
 				"path", former.Path, "error", err)

@@ -250,6 +250,9 @@ func diagnoseDataNode(status *statusapi.Status, node statusapi.DataNodeStatus) n
 	case node.State == "slow":
 		return diagnose("slow", "the disk is slow, so writes avoid it", "check the disk, or remove it", retireCommand,
 			false)
+	case node.UploadLog != nil && node.UploadLog.Error != "" && node.State == "up":
+		return diagnose("upload log", "the upload log has failed, so uploads wait for the disk: "+node.UploadLog.Error,
+			"free or replace the SSD; repair restores any copy that was lost with it", "", false)
 	case node.Flash != nil && node.Flash.Error != "" && node.State == "up":
 		return diagnose("flash", "the flash cache has failed, so all reads go to the disk: "+node.Flash.Error,
 			"mount or replace the SSD; no data is at risk, and the cache returns by itself", "", false)

@@ -113,6 +113,7 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 	}
 	if !node.Health.IsDown {
 		described.DiskUtilization, described.Flash, described.Tail = report.DiskUtilization, report.Flash, report.Tail
+		described.UploadLog = report.UploadLog
 	}
 	if !node.Health.IsDown && described.IsUsageKnown {
 		described.Release = cmp.Or(report.Release, model.PreviousRelease)

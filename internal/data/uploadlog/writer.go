@@ -1,0 +1,191 @@
+package uploadlog
+
+import (
+	"slices"
+	"time"
+
+	"photostore/internal/base/buffer"
+	"photostore/internal/base/fsync"
+	"photostore/internal/base/wait"
+	"photostore/internal/data/segment"
+)
+
+const (
+	// maxBatchBytes bounds one commit, unless that has a single record.
+	maxBatchBytes = 4 << 20
+	// maxPendingBytes bounds the queue. Beyond it the SSD is the bottleneck, and the hard disk adds its bandwidth.
+	maxPendingBytes = 32 << 20
+	// maxWriteBytes bounds one request to the SSD, and so the wait of a frame of the recovery log behind it.
+	maxWriteBytes = 1 << 20
+)
+
+// Write is a blob on its way into the log.
+type Write struct {
+	// The log reads Blob and Table, its block checksums, until it calls OnStored or OnRefused.
+	Blob  segment.Blob
+	Table []byte
+	// One of the two is called once, and must not block. OnStored receives the durable record, which its owner must
+	// release. After OnRefused, the next start may still find a record of the blob.
+	OnStored  func(segment.Entry)
+	OnRefused func()
+}
+
+func (l *Log) getPaddedSize(write *Write) int64 {
+	return l.geometry.AlignUp(int64(write.Blob.GetRecordSize()))
+}
+
+// TryAppend queues write, unless the log is full, late or failed. It does not block.
+func (l *Log) TryAppend(write Write) (isQueued bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.openFailure != nil || !l.lateSince.IsZero() || (l.writeFailure != nil && time.Now().Before(l.retryAt)) {
+		return false
+	}
+	pendingBytes := l.pendingBytes + l.getPaddedSize(&write)
+	if pendingBytes > maxPendingBytes || l.usedBytes+pendingBytes+l.getFileBytes() > l.options.SizeBytes {
+		return false
+	}
+	l.queue, l.pendingBytes = append(l.queue, write), pendingBytes
+	wait.Notify(l.writerWakeup)
+	return true
+}
+
+// commitQueuedWrites makes one commit, and returns the delay until the next.
+func (l *Log) commitQueuedWrites() time.Duration {
+	file, offset, content, entries := l.encodeBatch()
+	if file == nil {
+		return time.Hour
+	}
+	defer content.Release()
+	isRefused := make(chan struct{})
+	timeout := time.AfterFunc(l.options.WriteTimeout, func() {
+		l.mutex.Lock()
+		l.lateSince = time.Now()
+		l.mutex.Unlock()
+		l.refuseWrites()
+		close(isRefused)
+	})
+	err := l.writeBatch(file, offset, content.Bytes)
+	if !timeout.Stop() {
+		<-isRefused
+	}
+	if err != nil {
+		l.recordWriteFailure(err)
+		l.refuseWrites()
+	}
+	l.batchMutex.Lock()
+	batch := l.batch
+	l.batch = nil
+	l.batchMutex.Unlock()
+
+	l.mutex.Lock()
+	for _, e := range entries[:len(batch)] {
+		file.records[e.Offset] = e
+	}
+	if len(batch) == 0 {
+		file.releasedAt = time.Now()
+	}
+	hasRecovered := err == nil && l.writeFailure != nil
+	if hasRecovered {
+		l.writeFailure = nil
+	}
+	file.isWriting, l.lateSince = false, time.Time{}
+	l.mutex.Unlock()
+	for index := range batch {
+		batch[index].OnStored(entries[index])
+	}
+	if hasRecovered {
+		l.options.Logger.Info("the upload log takes writes again", "directory", l.options.Directory)
+	}
+	return 0
+}
+
+// encodeBatch moves the oldest writes to l.batch, and returns their bytes and position. file is nil if none waits.
+func (l *Log) encodeBatch() (file *logFile, offset int64, content *buffer.Buffer, entries []segment.Entry) {
+	l.batchMutex.Lock()
+	defer l.batchMutex.Unlock()
+	file, extent := l.reserveBatch()
+	if file == nil {
+		return nil, 0, nil, nil
+	}
+	content = l.geometry.GetAlignedBuffer(extent.GetSize())
+	address, rest := segment.Address{Disk: l.options.Disk, Segment: file.number}, content.Bytes
+	for index := range l.batch {
+		write := &l.batch[index]
+		recordSize, paddedSize := write.Blob.GetRecordSize(), l.getPaddedSize(write)
+		address.Offset = uint32(extent.End - int64(len(rest)))
+		segment.EncodeRecord(rest[:recordSize], &write.Blob, write.Table, address, 0)
+		clear(rest[recordSize:paddedSize])
+		entries = append(entries, segment.NewEntry(write.Blob.Ref, write.Blob.GetLabelSize(), address))
+		rest = rest[paddedSize:]
+	}
+	return file, extent.Start, content, entries
+}
+
+// reserveBatch is the part of encodeBatch that needs mutex.
+func (l *Log) reserveBatch() (*logFile, segment.Extent) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count, batchBytes := 0, int64(0)
+	for ; count < len(l.queue) && (count == 0 || batchBytes+l.getPaddedSize(&l.queue[count]) <= maxBatchBytes); count++ {
+		batchBytes += l.getPaddedSize(&l.queue[count])
+	}
+	if count == 0 {
+		return nil, segment.Extent{}
+	}
+	l.batch, l.queue = slices.Clone(l.queue[:count]), slices.Delete(l.queue, 0, count)
+	for l.active == nil || l.active.isSealed {
+		if l.lastNumber = (l.lastNumber + 1) | segment.UploadLogBit; l.files[l.lastNumber] == nil {
+			l.active = l.addFile(l.lastNumber, l.getFileBytes())
+		}
+	}
+	file := l.active
+	extent := segment.Extent{Start: file.endOffset, End: file.endOffset + batchBytes}
+	addedBytes := max(0, extent.End-file.sizeBytes)
+	l.pendingBytes, l.usedBytes = l.pendingBytes-batchBytes, l.usedBytes+addedBytes
+	file.sizeBytes, file.endOffset, file.isWriting = file.sizeBytes+addedBytes, extent.End, true
+	file.isSealed = file.endOffset == file.sizeBytes
+	return file, extent
+}
+
+// writeBatch returns nil if content is durable in a file that a start would find.
+func (l *Log) writeBatch(file *logFile, offset int64, content []byte) error {
+	if offset == 0 {
+		if err := l.createFile(file); err != nil {
+			return err
+		}
+	}
+	if err := file.writeAndSync(offset, content); err != nil {
+		return err
+	}
+	if offset == 0 {
+		if err := fsync.SyncDirectory(l.options.FS, l.options.Directory); err != nil {
+			return err
+		}
+	}
+	return l.checkName(file.handle, l.getFilePath(file.number))
+}
+
+// writeAndSync needs no handleMutex: only the cleaner closes a handle, and never during a commit.
+func (f *logFile) writeAndSync(offset int64, content []byte) error {
+	for piece := range slices.Chunk(content, maxWriteBytes) {
+		if _, err := f.handle.WriteAt(piece, offset); err != nil {
+			return err
+		}
+		offset += int64(len(piece))
+	}
+	return f.handle.SyncData()
+}
+
+// refuseWrites returns the queued writes, and those of the running commit, to their callers.
+func (l *Log) refuseWrites() {
+	l.batchMutex.Lock()
+	l.mutex.Lock()
+	refused := append(l.batch, l.queue...)
+	l.batch, l.queue, l.pendingBytes = nil, nil, 0
+	l.mutex.Unlock()
+	l.batchMutex.Unlock()
+	for index := range refused {
+		refused[index].OnRefused()
+	}
+}
