@@ -20,8 +20,41 @@ costs a segment each time and can end up weaker.
   be in one zone only, also for a while after the third has returned. With four zones, the positions move at once.
 - **Spread comes before the SSD.** Otherwise one host with an SSD would supply all log nodes of its zone. The leader calls the fastest quorum,
   so one SSD in each domain is enough.
-- **At most one change is unstored.** The command names the change that it replaces, and is proposed only when that is stored. The state then
-  needs only two sets to tell the recipients of any frame.
+- **Leave a lost one of two zones at once.** Each of two zones is a write quorum by itself, so a cold start needed both, and the restart of a second
+  member stopped the cluster until the repair delay had passed. No rule of the seal can fix that: the restarted member may have been rolled back past a term
+  in which it and the lost zone acknowledged alone. Moving the set records in the surviving zone that no such term exists. The price is the one of the rule
+  against shrinking: if the second zone fails before the first has returned, the first cannot take over. Zones of 12 nodes or more paid it already, and even for a minute
+  after the return, because the returned nodes were doubtful. They now get their positions back at once.
+
+## Changing the set
+
+The first design allowed one unstored change, and cleared the sets at `member confirm`. It failed in three ways, and two patches that demanded fresher
+heartbeats only narrowed the first.
+
+1. A set that lost its quorum before it had stored its own entry could not be followed by another, even if its disks were replaced.
+2. A first set began with a search, which needs a *seal* quorum. With one replica on two nodes, either node is a write quorum and only both are a seal quorum.
+   CI killed one of them just after the choice, and every change was refused. The first guess was that this was case 1, but the leader's log had no "began an epoch".
+3. Without a set, commits were acknowledged by witnesses. That was meant for format 4, but also held after `member confirm`, in a new cluster and after
+   `restore --accept-loss`. The PUT of that test was acknowledged so, and no frame had it or even its lineage.
+
+| Option | Result |
+|---|---|
+| Keep the former set in force until the new one has stored a frame | The switch then depends on a fact that is in no Raft entry, so a failover must learn it by a seal, or through a second entry. It also only moves the moment after which the new set counts by one round trip |
+| Let the new nodes sync a promise before they are proposed | The same, with the deadlock of case 1 left for the moment after it |
+| Restart the log on another set under a new epoch | A search that begins on the skipped set never learns of the move, and the entries between the sets are in no frame |
+| **List every set that may still get a frame** | Chosen. A set that has stored nothing is left like any other: its remaining nodes are told, and the next set repeats the entries |
+
+No protocol can keep nodes from failing just after they were chosen. What the list gives is that such a failure has the same remedies as one a second later.
+The controller replaces an unstored set only once that has no working quorum, which keeps the list short and is not needed for safety.
+
+`member confirm` now only records its index, and the earlier sets count as lost once another follows. The epoch and the frames continue, so there is no gap, and a
+cold start after the confirmation needs no second one. It still compares its log with the frames on the nodes that answer.
+
+The command that names the first set carries an epoch above the promises that the heartbeats report. A confirmed leader uses it without a seal, exactly like an
+inherited one, since every search seals above it. Drawing it in the leader's memory would not do: a leader that was cut off could draw it after a rival's seal.
+If a node reports a frame of the same lineage, the group was rolled back to before its first set, and it searches as before.
+
+A wrong guess: a frame that skips an intermediate set was planted as a bug, and 2,000 seeds found no loss by it. Forgetting the unstored set is caught.
 
 ## Retirement
 

@@ -27,7 +27,7 @@ epoch from memory. A cold start seals the log nodes under a new epoch, and fence
   change to each key, to the listings and to the map, in the table that quorum reads have anyway. A quorum read marks the few answers that are not stored, and stays one round trip.
 - **Serving the last stored map.** A restarted member has none. The map is served unstored, with a mark that keeps later deltas off it. It cannot cause a wrong answer (I1, I7).
 - **A second protocol for format 4.** The witness round is a delivery of the same sender to a set that is derived from the map. `witnesses.go` has all of it in 200 lines,
-  in place of 714. It also covers a new or restored cluster until its first log nodes are chosen, so no commit is ever refused for lack of a set.
+  in place of 714. It also covered format 5 while that had no log nodes, which acknowledged changes that no frame had ([log-nodes.md](log-nodes.md#changing-the-set)).
 
 ## Wrong guesses
 

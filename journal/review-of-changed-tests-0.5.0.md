@@ -74,7 +74,7 @@ These were checked by reading only.
 | A gap | The position still exposes a rollback, and a restore refuses unless it accepts the loss |
 | `AcceptsPending` | Only `collection`, `background`, `open` and `object drop-lost` use it. Data nodes get settings only once they are stored |
 | `IsInternal` | Only the leader's own client uses it. The segmenter waits for the stored index before each release, and the views of data nodes wait for all of theirs |
-| `member confirm` | It records a possible loss unless the term was confirmed. Until the next set is chosen, commits have only witnesses, and the status says that the cluster is not recoverable |
+| `member confirm` | It records a possible loss unless the term was confirmed. Until the next set was chosen, commits had only witnesses. That was a loss, and is [fixed](log-nodes.md#changing-the-set) |
 
 ## The live segments in the tests of collection
 
@@ -82,3 +82,26 @@ These were checked by reading only.
 the disks held 5,853,184 bytes after collection, of which 5,449,296 were live segments. `waitForDiskUse` now subtracts those, after a clean `fsck`.
 An independent check found that slightly weaker: it would not notice an indexed segment that is never released, or a very young orphaned one.
 `meta/index/recovery_chain_test.go` and the simulation test the release.
+
+## The check of former members before a restore
+
+These verdicts come from a reading by a model that had not written the code, and from the two tests named below.
+
+`FindWorkingGroup` follows Raft's votes correctly. It errs towards "working" for a leader without a majority, and for a voter that knows a later commit than the candidate has.
+It errs the other way only for some seconds after a start, if the voter with the longest log has not yet applied its own promotion. Such a group must start cold, so it meets the seal before it answers.
+
+`CheckFormerReports` was right for the list of voters that it got, but its caller passed the wrong list. In both cases a restore could go ahead without
+`--former-members-stopped` beside a majority that still answered reads.
+
+- The frame's members include learners. Two silent voters of three were "no majority" of four members (`TestLearnerDoesNotHideASilentMajorityFromARestore`).
+- A voter that had joined after the last frame was neither probed nor counted as silent. Before commit a8301f78, the two other voters alone caused a refusal. That commit made a test of the
+  omission (`TestVoterThatHasJoinedAfterTheLastFrameCountsForARestore` now has the right answers).
+
+The frame now names its learners, and `CheckFormerGroup` checks each list of voters that the group may have. The rules of commits 0b16e157 and a8301f78 for fresh heartbeats were safe, and are deleted.
+Their two tests asserted that no set is chosen. `TestUnstoredSetWithoutAQuorumIsReplaced` and `TestSetThatIsLostBeforeItsFirstFrameIsReplaced` assert instead that the log continues after such a choice.
+
+## `stopAtEqualPositions`
+
+It is as strict as the plain stop that it replaced. It repeats only the preparation, before the unlogged batch is written, and no assertion or limit changed. Two members at
+different positions are a legal state, in which the same batch gives two different indexes, and so not the majority of two that the test needs.
+A member that fails to stop or to return still fails the test.

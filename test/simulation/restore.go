@@ -43,7 +43,7 @@ func (m *metaProcess) restoreIndex(members []*metaNode) error {
 	if err := m.advanceSearch(search, commit.PhaseFound); err != nil {
 		return err
 	}
-	if err := m.checkFormerMembers(search.GetEnd().Members); err != nil {
+	if err := m.checkFormerMembers(search.GetEnd()); err != nil {
 		return err
 	}
 	storedBefore := m.oracle.stored
@@ -157,18 +157,14 @@ func (m *metaProcess) advanceSearch(search *commit.Search, finalPhase commit.Pha
 }
 
 // checkFormerMembers gives the operator's word only for the members that really stay stopped.
-func (m *metaProcess) checkFormerMembers(addresses []string) error {
-	var reports []wire.MemberReport
-	var silent []string
-	for _, address := range addresses {
+func (m *metaProcess) checkFormerMembers(end *recoverylog.FrameHeader) error {
+	return consensus.CheckFormerGroup(end, func(address string) (*wire.MemberReport, bool) {
 		node := m.findMetaNode(address)
 		if report, err := m.requestReport(node, wire.MemberReport{}); err == nil {
-			reports = append(reports, report)
-		} else if !node.isKeptStopped {
-			silent = append(silent, address)
+			return &report, false
 		}
-	}
-	return consensus.CheckFormerReports(reports, silent, len(addresses))
+		return nil, node.isKeptStopped
+	})
 }
 
 // stageIndex replays the log after the checkpoint to which end leads, and writes the result to the staged directory.

@@ -32,8 +32,9 @@ type FrameHeader struct {
 	// A frame ends at the first entry that changes the set.
 	Nodes     NodeSet `cbor:"6,keyasint"`
 	NextNodes NodeSet `cbor:"7,keyasint"`
-	// Members has the addresses of the metadata nodes.
-	Members []string `cbor:"8,keyasint,omitempty"`
+	// Members has the addresses of the metadata nodes, and Learners those of them that do not vote.
+	Members  []string `cbor:"8,keyasint,omitempty"`
+	Learners []string `cbor:"720,keyasint,omitempty"`
 	// NewestSegment was committed at or before Previous. It is zero until the first checkpoint is complete.
 	NewestSegment SegmentRef `cbor:"9,keyasint,omitzero"`
 	// Stored, unless zero, was on a write quorum before the frame was sent. It is Previous, except after a gap and

@@ -21,5 +21,13 @@
 //     (search.go and leadership.go). It fences itself if its log lacks that frame.
 //   - A leader whose frame is refused has been overtaken by another seal. It ends its confirmation, and starts cold.
 //
-// While the index names no log nodes, as in format 4, witnesses take the place of frames (witnesses.go).
+// # Changes of the log nodes
+//
+// The index lists every set that may still get a frame, and the frames pass through the sets in that order (frames.go).
+// So any set can be replaced at any time, also one that has stored nothing. A set without a write quorum is left only
+// if its silent nodes are lost, or if an operator has abandoned it (override.go). The next set then stores the same
+// entries before any response depends on them. The first set of a lineage has its epoch in the index, and so needs
+// only a write quorum, like every later one.
+//
+// In format 4, witnesses take the place of frames (witnesses.go).
 package commit

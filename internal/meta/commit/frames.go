@@ -121,6 +121,11 @@ func (c *Core) buildFrame(w *frameWriter, logNodes *indexcmd.LogNodes) (*recover
 		NewestSegment: c.config.Index.GetNewestSegment(model.LogIndex(w.stored.Index)),
 	}}
 	header, key := &frame.Header, findKey(c.config.Index.ListDataKeys(), state.SealingKey)
+	for _, address := range c.status.Members {
+		if !slices.Contains(c.status.Voters, address) {
+			header.Learners = append(header.Learners, address)
+		}
+	}
 	if lastIndex > previousIndex {
 		entries, err := c.config.Storage.ReadEntries(uint64(previousIndex), uint64(lastIndex), maxFrameBytes)
 		switch {

@@ -9,6 +9,7 @@ import (
 
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus/checkpoint"
@@ -107,8 +108,7 @@ func (n *Node) checkRestoreTargets(ctx context.Context, request *wire.RestoreReq
 // lead, or nil. That is its leader if it has one.
 func FindWorkingGroup(reports []wire.MemberReport) (working *wire.MemberReport) {
 	for _, report := range reports {
-		voters := slices.DeleteFunc(slices.Clone(report.Members),
-			func(member model.Member) bool { return member.IsLearner })
+		voters := listVoterAddresses(report.Members)
 		// The candidate's member list decides, since a restarted voter may not have applied its promotion yet.
 		able := slices.DeleteFunc(slices.Clone(reports), func(other wire.MemberReport) bool {
 			other.Members = report.Members
@@ -122,26 +122,64 @@ func FindWorkingGroup(reports []wire.MemberReport) (working *wire.MemberReport) 
 	return working
 }
 
-// CheckFormerMembers returns an error unless the members at addresses can no longer form a majority. Such a group
+// CheckFormerMembers returns an error unless the group that wrote end can no longer form a majority. Such a group
 // could answer reads until it meets a sealed log node. areStopped is the operator's word for those that are silent.
-func (n *Node) CheckFormerMembers(ctx context.Context, addresses []string, areStopped bool) error {
-	var reports []wire.MemberReport
-	var silent []string
-	for _, address := range addresses {
+func (n *Node) CheckFormerMembers(ctx context.Context, end *recoverylog.FrameHeader, areStopped bool) error {
+	return CheckFormerGroup(end, func(address string) (*wire.MemberReport, bool) {
 		probeCtx, cancel := context.WithTimeout(ctx, peerStartTimeout)
-		report, err := wire.MethodRaftProbe.Call(probeCtx, n.client, address, &wire.MemberReport{})
-		cancel()
-		if err != nil && !areStopped {
-			silent = append(silent, address)
-		} else if err == nil {
-			reports = append(reports, *report)
+		defer cancel()
+		if report, err := wire.MethodRaftProbe.Call(probeCtx, n.client, address, &wire.MemberReport{}); err == nil {
+			return report, false
 		}
-	}
-	return CheckFormerReports(reports, silent, len(addresses))
+		return nil, areStopped
+	})
 }
 
-// CheckFormerReports is the decision of CheckFormerMembers. silent holds the addresses of members that may be running.
-func CheckFormerReports(reports []wire.MemberReport, silent []string, memberCount int) error {
+// CheckFormerGroup is the decision of CheckFormerMembers. probe returns nil for a member that does not answer.
+//
+// It checks each list of voters that the group may have: that of end, that after the promotion of its learners, and
+// the later ones that members report.
+func CheckFormerGroup(
+	end *recoverylog.FrameHeader, probe func(address string) (report *wire.MemberReport, isStopped bool),
+) error {
+	isLearner := func(address string) bool { return slices.Contains(end.Learners, address) }
+	voterLists := [][]string{slices.DeleteFunc(slices.Clone(end.Members), isLearner), end.Members}
+	reportsByAddress, areStopped := map[string]*wire.MemberReport{}, map[string]bool{}
+	for index := 0; index < len(voterLists); index++ {
+		var reports []wire.MemberReport
+		var silent []string
+		for _, address := range voterLists[index] {
+			report, isProbed := reportsByAddress[address]
+			if !isProbed {
+				report, areStopped[address] = probe(address)
+				if reportsByAddress[address] = report; report != nil && report.MembershipIndex > end.Last.Index {
+					voterLists = append(voterLists, listVoterAddresses(report.Members))
+				}
+			}
+			if report != nil {
+				reports = append(reports, *report)
+			} else if !areStopped[address] {
+				silent = append(silent, address)
+			}
+		}
+		if err := checkFormerReports(reports, silent, len(voterLists[index])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func listVoterAddresses(members []model.Member) (addresses []string) {
+	for _, member := range members {
+		if !member.IsLearner {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return addresses
+}
+
+// checkFormerReports checks one list of memberCount voters. silent holds the addresses of those that may be running.
+func checkFormerReports(reports []wire.MemberReport, silent []string, memberCount int) error {
 	// Disks from before and after a restore belong to different groups, and so never vote together.
 	var running []string
 	for _, member := range reports {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/wire"
 )
 
@@ -20,11 +21,11 @@ func TestGroupWorksOnlyIfOneLogReachesTheKnownCommit(t *testing.T) {
 		})
 	}
 	require.Nil(t, FindWorkingGroup(reports))
-	require.NoError(t, CheckFormerReports(reports, nil, len(members)))
-	require.ErrorContains(t, CheckFormerReports(reports[:2], []string{"meta-3:9000"}, len(members)), "do not answer")
+	require.NoError(t, checkFormerReports(reports, nil, len(members)))
+	require.ErrorContains(t, checkFormerReports(reports[:2], []string{"meta-3:9000"}, len(members)), "do not answer")
 	reports[1].LastEntry.Index = 10
 	require.NotNil(t, FindWorkingGroup(reports))
-	require.ErrorContains(t, CheckFormerReports(reports, nil, len(members)), "still form a majority")
+	require.ErrorContains(t, checkFormerReports(reports, nil, len(members)), "still form a majority")
 }
 
 // A power loss returns a member to an earlier member list, until it has applied its log again.
@@ -42,10 +43,10 @@ func TestVotersOfTheCandidateCountBeforeTheyApplyTheirPromotion(t *testing.T) {
 func TestFormerMembersOfDifferentGroupsFormNoMajority(t *testing.T) {
 	members := []model.Member{{ID: 1}, {ID: 2}, {ID: 3}}
 	reports := []wire.MemberReport{{Group: 1, ID: 1, Members: members}, {Group: 2, ID: 2, Members: members}, {}}
-	require.NoError(t, CheckFormerReports(reports, nil, len(members)))
-	require.ErrorContains(t, CheckFormerReports(reports[:2], []string{"silent"}, len(members)), "do not answer")
+	require.NoError(t, checkFormerReports(reports, nil, len(members)))
+	require.ErrorContains(t, checkFormerReports(reports[:2], []string{"silent"}, len(members)), "do not answer")
 	reports[1].Group = 1
-	require.ErrorContains(t, CheckFormerReports(reports, nil, len(members)), "still form a majority")
+	require.ErrorContains(t, checkFormerReports(reports, nil, len(members)), "still form a majority")
 }
 
 // The group has grown to four voters since the last frame, which lists three members.
@@ -58,7 +59,7 @@ func TestHalfOfTheVotersAreNoMajorityForARestore(t *testing.T) {
 		{Address: "meta-3:9000"},
 	}
 	require.Nil(t, FindWorkingGroup(reports))
-	require.NoError(t, CheckFormerReports(reports, nil, frameMemberCount))
+	require.NoError(t, checkFormerReports(reports, nil, frameMemberCount))
 }
 
 // The voter with the longer log has removed the other, which was rolled back to before that.
@@ -69,5 +70,31 @@ func TestVoterWithALongerLogCountsForNoCandidate(t *testing.T) {
 		{Group: 1, ID: 2, Members: voters, LastEntry: model.EntryID{Term: 1, Index: 51}},
 	}
 	require.Nil(t, FindWorkingGroup(reports))
-	require.NoError(t, CheckFormerReports(reports, nil, len(voters)))
+	require.NoError(t, checkFormerReports(reports, nil, len(voters)))
+}
+
+func checkReportsByAddress(end *recoverylog.FrameHeader, reports map[string]*wire.MemberReport) error {
+	return CheckFormerGroup(end, func(address string) (*wire.MemberReport, bool) { return reports[address], false })
+}
+
+// The two silent members are a majority of the three voters, although they are only half of the members.
+func TestLearnerDoesNotHideASilentMajorityFromARestore(t *testing.T) {
+	end := &recoverylog.FrameHeader{Members: []string{"a", "b", "c", "d"}, Learners: []string{"d"}}
+	require.ErrorContains(t, checkReportsByAddress(end, map[string]*wire.MemberReport{"c": {}, "d": {}}),
+		"at a, b do not answer")
+	require.NoError(t, checkReportsByAddress(end, map[string]*wire.MemberReport{"b": {}, "c": {}}))
+}
+
+func TestVoterThatHasJoinedAfterTheLastFrameCountsForARestore(t *testing.T) {
+	end := &recoverylog.FrameHeader{Members: []string{"a", "b", "c"}, Last: model.EntryID{Term: 1, Index: 5}}
+	voters := []model.Member{{ID: 1, Address: "a"}, {ID: 2, Address: "b"}, {ID: 3, Address: "c"}, {ID: 4, Address: "d"}}
+	buildReport := func(id uint64) *wire.MemberReport {
+		return &wire.MemberReport{Group: 1, ID: id, Members: voters, MembershipIndex: 7}
+	}
+	reports := map[string]*wire.MemberReport{"a": buildReport(1), "b": buildReport(2), "c": {}}
+	require.ErrorContains(t, checkReportsByAddress(end, reports), "at d do not answer")
+	reports["d"] = buildReport(4)
+	require.ErrorContains(t, checkReportsByAddress(end, reports), "still form a majority")
+	reports["d"] = &wire.MemberReport{}
+	require.NoError(t, checkReportsByAddress(end, reports))
 }

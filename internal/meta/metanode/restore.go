@@ -112,7 +112,7 @@ func (r *restorer) stageState(
 			return cmp.Or(own.CheckCluster(cluster), own.ForCluster(request.Cluster).CheckCluster(cluster))
 		},
 		CheckEnd: func(ctx context.Context, end *recoverylog.FrameHeader) error {
-			return r.group.CheckFormerMembers(ctx, end.Members, request.AreFormerMembersStopped)
+			return r.group.CheckFormerMembers(ctx, end, request.AreFormerMembersStopped)
 		},
 		OnProgress: func(description string) {
 			r.progress.Store(description)
