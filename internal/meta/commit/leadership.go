@@ -173,6 +173,10 @@ func (l *leadership) beginEpoch(epoch recoverylog.Epoch, logNodes *indexcmd.LogN
 
 func (c *Core) newSearch(logNodes *indexcmd.LogNodes) *Search {
 	state, changes := c.config.Index.GetState(), logNodes.ListChanges()
+	obsoleteIndex := changes[0].Index - 1
+	if logNodes.IsAbandoned(changes[0].Index) {
+		obsoleteIndex++ // The frame that ends there went to a still earlier set, which must not be awaited either.
+	}
 	config := SearchConfig{
 		Cluster: state.Cluster, Network: c.startCall, ReadClock: c.config.ReadClock, Random: c.config.Random,
 		ListAddresses: c.listDataAddresses, ListKeys: c.config.Index.ListDataKeys, IsLost: c.isLost,
@@ -187,7 +191,7 @@ func (c *Core) newSearch(logNodes *indexcmd.LogNodes) *Search {
 		},
 		IsObsolete: func(header *recoverylog.FrameHeader) bool {
 			return header.Lineage < state.Lineage ||
-				(header.Lineage == state.Lineage && c.holdsEntry(header.Last, logNodes.GetEarliestIndex()-1))
+				(header.Lineage == state.Lineage && c.holdsEntry(header.Last, obsoleteIndex))
 		},
 	}
 	for _, change := range changes {

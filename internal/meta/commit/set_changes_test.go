@@ -193,3 +193,20 @@ func TestConfirmationDoesNotOverrideAFrameOnANodeThatAnswers(t *testing.T) {
 	w.run(time.Second, g)
 	require.True(t, g.getLeader().status.IsFenced)
 }
+
+// The newest frame that is left went to the first set, which the index no longer lists.
+func TestConfirmationAbandonsTheSetBeforeThoseOfTheIndex(t *testing.T) {
+	w, former := startOnFirstThreeNodes(t)
+	w.setTailsDown(true, 3, 4, 5)
+	for _, tails := range [][]*tail{w.tails[3:6], w.tails[4:6]} {
+		former.getLeader().appendEntry("", new(w.buildSet(tails)))
+		w.run(time.Second, former)
+	}
+	w.setTailsDown(true, 0, 1)
+	g := w.startGroup(former.log)
+	w.run(time.Second, g)
+	w.confirmLog(g)
+	g.getLeader().appendEntry("", new(w.buildSet(w.tails[6:])))
+	w.run(time.Second, g)
+	w.requireCommit(g, "second")
+}
