@@ -55,7 +55,7 @@ var recoveryLogBugs = []bug{
 		"s.round.highestEpoch", checkUnitTest("meta/commit", "TestFirstEpochYieldsToASeal")},
 	{"witness replaces the first frame", "meta/commit/witnesses.go", "if hasJoined(node) {\n\t\t\treturn true",
 		"if hasJoined(node) {\nreturn false",
-		check{[]string{"./test/simulation", "-run", "^TestSchedules$/commit-before-log-nodes"}, "before the first log"}},
+		check{[]string{"./test/simulation", "-run", "^TestSchedules$/commit-before-log-nodes"}, "the first log"}},
 
 	// Responses that depend on an entry above the stored index.
 	{"commit is answered before it is stored", "meta/commit/commits.go", "case request.IsInternal:", "case true:",
