@@ -171,7 +171,12 @@ func (c *Client) getConnection(address string, lane Lane) *clientConnection {
 	}
 	connection = c.connections[key]
 	if connection == nil || connection.isReplaceable() {
+		timeoutCount := connection.getHandshakeTimeoutCount()
 		connection = newClientConnection(c.ctx, address, &c.sendInterval)
+		// A handshake with priority waits in no queue, and a longer one would collect stale one-way requests.
+		if !c.credentials.hasPriority {
+			connection.handshake = newHandshakeTimer(timeoutCount)
+		}
 		c.connections[key] = connection
 		c.goroutines.Go(func() { connection.run(c.credentials) })
 	}
@@ -203,10 +208,10 @@ func (c *Client) checkConnections() {
 	c.mutex.Lock()
 	connections := make([]*clientConnection, 0, len(c.connections))
 	for key, connection := range c.connections {
-		if connection.isReplaceable() {
-			delete(c.connections, key)
-		} else {
+		if !connection.isReplaceable() {
 			connections = append(connections, connection)
+		} else if connection.tickClosed() {
+			delete(c.connections, key)
 		}
 	}
 	c.mutex.Unlock()

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -82,6 +83,7 @@ type clientConnection struct {
 	lastCallID  uint64
 	isConnected bool
 	closeCause  error
+	handshake   handshakeTimer
 	// receivedBytesAtSend is the count of received bytes at the latest request. Equal values mean that
 	// no byte has arrived since then.
 	receivedBytesAtSend uint64
@@ -122,13 +124,14 @@ func (c *clientConnection) run(credentials *Credentials) {
 
 func (c *clientConnection) moveFrames(connection net.Conn, credentials *Credentials) {
 	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
-	disconnect := func() { c.close(errRevokedSecret) }
-	if _, err := credentials.identity.Load().authenticate(c.ctx, c.stream, connection, false, disconnect); err != nil {
+	own, disconnect := credentials.identity.Load(), func() { c.close(errRevokedSecret) }
+	config := credentials.buildClientConfig(own)
+	if _, err := own.authenticate(c.ctx, c.stream, connection, tls.Client, config, disconnect); err != nil {
 		c.close(explainHandshakeError(err))
 		return
 	}
 	c.mutex.Lock()
-	c.isConnected = true
+	c.isConnected, c.handshake = true, handshakeTimer{}
 	c.mutex.Unlock()
 
 	var writer sync.WaitGroup
@@ -269,6 +272,23 @@ func (c *clientConnection) close(cause error) {
 	c.mutex.Lock()
 	calls := c.markClosed(cause)
 	c.mutex.Unlock()
+	c.failCalls(calls, cause)
+}
+
+// interrupt is close, except that a handshake in progress continues without the calls that wait for it.
+func (c *clientConnection) interrupt(cause error) {
+	c.mutex.Lock()
+	calls := c.calls
+	if c.isConnected || c.closeCause != nil {
+		calls = c.markClosed(cause)
+	} else {
+		c.calls = map[uint64]*call{}
+	}
+	c.mutex.Unlock()
+	c.failCalls(calls, cause)
+}
+
+func (c *clientConnection) failCalls(calls map[uint64]*call, cause error) {
 	for id, pending := range calls {
 		c.detachCall(pending)
 		c.failCall(id, pending, cause)
@@ -309,8 +329,14 @@ func (c *clientConnection) checkLiveness() {
 		c.markClosed(errIdleConnection)
 	}
 	isSilent, isConnected := c.silentTicks >= maxSilentTicks, c.isConnected
+	isExtended := isSilent && !isConnected && c.handshake.extend()
+	if isExtended {
+		c.silentTicks = 0
+	}
 	c.mutex.Unlock()
-	if isSilent {
+	if isExtended {
+		c.interrupt(errSilentPeer)
+	} else if isSilent {
 		c.close(errSilentPeer)
 	} else if isWaiting && isConnected && c.stream.CountRetransmissionTimeouts() >= maxRetransmissionTimeouts {
 		c.close(errUnacknowledged)

@@ -23,6 +23,8 @@ type Credentials struct {
 	identity *atomic.Pointer[identity]
 	// cluster is zero unless ForCluster has set it.
 	cluster model.ClusterID
+	// hasPriority is set by WithPriority.
+	hasPriority bool
 }
 
 // identity is the immutable result of one version of the secret file.
@@ -152,12 +154,9 @@ type peer struct {
 
 // authenticate runs the handshake of connection. It calls disconnect if the peer's secret is removed before ctx ends.
 func (i *identity) authenticate(
-	ctx context.Context, frames *stream.Stream, connection net.Conn, isServer bool, disconnect func(),
+	ctx context.Context, frames *stream.Stream, connection net.Conn,
+	startTLS func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, disconnect func(),
 ) (peer, error) {
-	startTLS, config := tls.Client, i.clientConfig
-	if isServer {
-		startTLS, config = tls.Server, i.serverConfig
-	}
 	format, err := frames.Handshake(connection, startTLS, config)
 	if err != nil {
 		return peer{}, err

@@ -99,7 +99,7 @@ func (t routeTransport) CloseDirectConnections(address string) {
 		connection := c.connections[connectionKey{address, lane}]
 		c.mutex.RUnlock()
 		if connection != nil {
-			connection.close(ErrRerouted)
+			connection.interrupt(ErrRerouted)
 		}
 	}
 }

@@ -45,6 +45,7 @@ type Server struct {
 	allowsReadOnly map[string]bool
 	// receiveBudget is nil without SetReceiveBudget.
 	receiveBudget *semaphore.Weighted
+	handshakes    *handshakeQueue
 
 	getQueueTime      func() time.Duration
 	getRequiredFormat func() model.Format
@@ -65,6 +66,7 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 		logger:      logger,
 		handlers:    map[string]handler{},
 		connections: map[*serverConnection]struct{}{},
+		handshakes:  newHandshakeQueue(),
 
 		sendBudget:        stream.SendBudget{LimitBytes: serverSendBudgetBytes},
 		getQueueTime:      func() time.Duration { return 0 },

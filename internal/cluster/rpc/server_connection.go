@@ -57,7 +57,7 @@ func (c *serverConnection) run() {
 	defer c.calls.cancelAll()
 	timeout := time.AfterFunc(handshakeTimeout, c.cancel)
 	var err error
-	c.peer, err = c.server.credentials.identity.Load().authenticate(c.ctx, c.stream, c.transport, true, c.cancel)
+	c.peer, err = c.authenticateClient(timeout)
 	if err == nil && c.peer.format < model.OldestServedFormat {
 		err = c.refuseRetiredRelease()
 	}

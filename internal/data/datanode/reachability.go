@@ -3,6 +3,7 @@ package datanode
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -61,7 +62,10 @@ func (n *node) checkAddress(ctx context.Context) {
 	request := &wire.CheckAddressRequest{Address: n.registration.Address, StartID: n.registration.StartID}
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		response, err := n.meta.CheckAddress(ctx, request)
-		if err != nil || ctx.Err() != nil {
+		if err != nil && n.reachability.isVerified.Load() {
+			// The members may be overloaded, and nothing waits for this check.
+			return addressCheckInterval/2 + rand.N(addressCheckInterval)
+		} else if err != nil || ctx.Err() != nil {
 			return backoff.Advance(minHeartbeatDelay, maxRetryDelay)
 		}
 		backoff.Reset()

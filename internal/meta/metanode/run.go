@@ -99,6 +99,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	config.SetHeapLimit(memory.getHeapLimit())
+	config.Credentials = config.Credentials.WithPriority()
 	if err := checkDirectory(config.Directory); err != nil {
 		return err
 	}

@@ -22,6 +22,8 @@ type socket struct {
 	sentBytes     atomic.Uint64
 
 	unsent recordbatch.Batch
+	// beforeNextWrite is set only during the handshake.
+	beforeNextWrite func()
 
 	// Only the reading goroutine uses these.
 	records recordScanner
@@ -66,7 +68,22 @@ func (r bypassReader) Read(destination []byte) (int, error) {
 	return count, err
 }
 
-func (s *socket) Write(record []byte) (int, error) { return s.unsent.Write(record, s.send) }
+func (s *socket) Write(record []byte) (int, error) {
+	if callback := s.beforeNextWrite; callback != nil {
+		s.beforeNextWrite = nil
+		callback()
+	}
+	return s.unsent.Write(record, s.send)
+}
+
+// CallBeforeNextWrite may be called only by a callback of the handshake.
+func (s *Stream) CallBeforeNextWrite(callback func()) { s.socket.beforeNextWrite = callback }
+
+// IsClosedByPeer reports whether TCP has received a FIN or a reset. The handshake must have begun.
+func (s *Stream) IsClosedByPeer() bool {
+	state := s.socket.getTCPInfo().State
+	return state == unix.BPF_TCP_CLOSE_WAIT || state == unix.BPF_TCP_CLOSE
+}
 
 func (s *socket) send(data []byte) (int, error) {
 	count, err := s.Conn.Write(data)
