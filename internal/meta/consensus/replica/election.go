@@ -17,7 +17,8 @@ const (
 	maxCandidacyBackoff = 4
 	// silenceMemoryTicks is how long one silence of a running leader lengthens the timeout.
 	silenceMemoryTicks = 30 * ticksPerSecond
-	// staggerTicks separates the campaigns of two voters. It allows for a pre-vote and one sync.
+	// staggerTicks separates the campaigns of two voters. It allows for a pre-vote and one sync. The turn of a voter
+	// that sends no request, as one that has failed with the leader, ends after one tick.
 	staggerTicks = 3
 	// maxTermIncrement makes two elections from one term collide with a probability of 2^-32, and
 	// leaves room for 2^32 elections.
@@ -35,6 +36,8 @@ type electionState struct {
 	// heardLeaderAt, leaderSince, campaignAt and longestSilenceAt are values of Core.now.
 	heardLeaderAt, leaderSince int
 	campaignAt                 int
+	// yieldedCampaignAt, unless zero, replaces campaignAt once another voter campaigns with a sufficient log.
+	yieldedCampaignAt int
 	// timedOutLeader is the last leader that this member gave up, until it is heard again.
 	timedOutLeader                        uint64
 	longestSilenceTicks, longestSilenceAt int
@@ -54,7 +57,7 @@ type electionState struct {
 // noteLeaderMessage restarts the timer after a message from the current leader.
 func (c *Core) noteLeaderMessage() {
 	election := &c.election
-	election.heardLeaderAt, election.deferredRequest = c.now, nil
+	election.heardLeaderAt, election.deferredRequest, election.yieldedCampaignAt = c.now, nil, 0
 	election.campaignAt = c.now + c.getLeaderTimeout() + c.getCampaignDelay()
 }
 
@@ -111,7 +114,8 @@ func (c *Core) tickElection() {
 
 // abandonLeader starts the election, in which this member now votes.
 func (c *Core) abandonLeader() {
-	c.election.campaignAt = c.now + c.getCampaignDelay()
+	delay := c.getCampaignDelay()
+	c.election.campaignAt, c.election.yieldedCampaignAt = c.now+delay/staggerTicks, c.now+delay
 	c.forgetLeader()
 	if request := c.election.deferredRequest; request != nil {
 		c.election.deferredRequest = nil
@@ -174,7 +178,7 @@ func (c *Core) filterVoteRequest(message *raftpb.Message) bool {
 	if candidateEntry.IsBefore(c.lastEntry) {
 		if isNewTerm && (c.role == raft.StateFollower || !isPreVote) {
 			// The candidate will not get this vote, so waiting for its turn to end gains nothing.
-			c.election.campaignAt = c.now
+			c.election.campaignAt, c.election.yieldedCampaignAt = c.now, 0
 		}
 		// Raft rejects the request, which also tells the candidate the current term.
 		return true
@@ -184,6 +188,8 @@ func (c *Core) filterVoteRequest(message *raftpb.Message) bool {
 	}
 	if !isPreVote && isNewTerm {
 		c.awaitCandidacy()
+	} else if isNewTerm {
+		c.election.campaignAt = max(c.election.campaignAt, c.election.yieldedCampaignAt)
 	}
 	return true
 }

@@ -3,6 +3,8 @@ package replica_test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestLeaderIsElectedWithASlowVoter(t *testing.T) {
@@ -31,6 +33,35 @@ func TestLeaderIsElectedWithASlowVoter(t *testing.T) {
 				slow.isDiskStalled = false
 				c.commit(1)
 			})
+		}
+	}
+}
+
+func TestFailoverTicksWithASecondFrozenMember(t *testing.T) {
+	for secondIndex := range 4 {
+		// Only the survivor at longestIndex, if any, has the leader's last entry.
+		for longestIndex := range 4 {
+			c := newCluster(t, uint64(4*secondIndex+longestIndex), 5)
+			leader, followers := c.waitForLeader(), c.listFollowers()
+			c.commit(1)
+			for index, follower := range followers {
+				follower.isIsolated = index != longestIndex
+			}
+			c.startProposal(leader)
+			c.runRound()
+			for _, follower := range followers {
+				follower.isIsolated = false
+			}
+			leader.isPaused, followers[secondIndex].isPaused = true, true
+			tickCount := c.waitUntil("failover", func() bool { return c.findLeader() != nil })
+			require.LessOrEqual(t, tickCount, 7, "follower %d frozen, %d ahead", secondIndex, longestIndex)
+
+			c.commit(1)
+			term := c.findLeader().core.GetStatus().Term
+			c.runTicks(5 * ticksPerSecond)
+			leader.isPaused, followers[secondIndex].isPaused = false, false
+			c.requireConverged()
+			require.Equal(t, term, c.findLeader().core.GetStatus().Term, "the return has caused an election")
 		}
 	}
 }

@@ -111,6 +111,8 @@ func TestRandomRollbacks(t *testing.T) {
 			for position := range witnesses {
 				require.Contains(t, leader.machine.GetValues(), fmt.Sprint("acknowledged-", position))
 			}
+			// In production, the recovery log proves this. Until then, a member keeps the proposals of another branch.
+			leader.core.SetTrust(leader.core.GetStatus().Term, replica.TrustProven)
 			c.commit(1)
 			c.requireConverged()
 		})
