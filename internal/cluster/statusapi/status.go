@@ -310,6 +310,8 @@ type MetaNodeStatus struct {
 	Release string `json:"release"`
 	// Problem, unless empty, is why a member that may be up cannot be relied on.
 	Problem string `json:"problem,omitempty"`
+	// Slowness, unless empty, is the evidence that the member is lastingly slower than a majority.
+	Slowness string `json:"slowness,omitempty"`
 	// LagEntries is the number of log entries by which the member trails the leader.
 	LagEntries uint64 `json:"lag_entries"`
 }

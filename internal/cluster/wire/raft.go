@@ -180,6 +180,8 @@ type MemberStatus struct {
 	IsComputingChecksum bool          `cbor:"18,keyasint,omitempty" json:"computing_checksum"`
 	// IsCorrupt is set if a file of the member's index has failed a verification.
 	IsCorrupt bool `cbor:"19,keyasint,omitempty" json:"corrupt"`
+	// Slowness, unless empty, is the evidence that the member is lastingly slower than a majority.
+	Slowness string `cbor:"790,keyasint,omitempty" json:"slowness,omitempty"`
 }
 
 // GetRole returns "leader", "follower" or "learner".

@@ -21,6 +21,7 @@ const adminTimeout = 2 * time.Second
 func (n *Node) registerHandlers(server *rpc.Server) {
 	wire.MethodRaftStep.HandleInline(server, n.handleStep)
 	wire.MethodRaftProbe.Handle(server, n.handleProbe)
+	wire.MethodRaftPing.HandleInline(server, n.handlePing)
 	wire.MethodRaftWatch.Handle(server, n.handleWatch)
 
 	wire.MethodOpenCheckpoint.HandleWithOperator(server, n.handleOpenCheckpoint)
@@ -178,7 +179,7 @@ func (n *Node) listConfirmedMembers(ctx context.Context, _ rpc.Empty) ([]wire.Me
 	if err := n.ReadBarrier(ctx); err != nil {
 		return nil, err
 	}
-	members, err := queryCore(n, (*replica.Core).ListMembers)
+	members, err := n.listMembers()
 	if err != nil {
 		return nil, err
 	}

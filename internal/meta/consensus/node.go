@@ -24,6 +24,7 @@ import (
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/meta/consensus/checkpoint"
 	"photostore/internal/meta/consensus/replica"
+	"photostore/internal/meta/consensus/slowness"
 )
 
 const (
@@ -108,6 +109,9 @@ type Node struct {
 	// logGrewAt is a time by which this member had received every proposal in its log.
 	logGrewAt time.Time
 
+	detectorMutex sync.Mutex
+	detector      *slowness.Detector
+
 	// stagedMutex is held while the staged directory is written.
 	stagedMutex sync.Mutex
 	// fetchTimeout is the call timeout of the next snapshot transfer, under stagedMutex.
@@ -148,6 +152,7 @@ func Open(config Config) (*Node, error) {
 		prefetches:   newWorkQueue[model.Proposal](),
 		stopChecksum: func() {},
 		logGrewAt:    storage.TrackAppendTime(),
+		detector:     slowness.NewDetector(config.Address),
 
 		verificationSlot: make(chan struct{}, 1),
 	}
@@ -167,6 +172,8 @@ func Open(config Config) (*Node, error) {
 	n.workers.Go(n.runMaintenance)
 	n.workers.Go(n.watchLeaders)
 	n.workers.Go(n.keepConnectionsOpen)
+	n.workers.Go(n.pingVoters)
+	n.workers.Go(n.handOverWhileSlow)
 	return n, nil
 }
 
@@ -365,7 +372,7 @@ func (n *Node) ObserveWitness(witness model.Witness) {
 func (n *Node) CheckWitness(witness model.Witness) error {
 	status := n.status.Load()
 	isApplied := witness.Term == status.Witness.Term && witness.Index <= status.Witness.Index
-	if !status.IsFenced && (isApplied || witness.Group != status.Witness.Group) {
+	if !status.IsFenced && (isApplied || witness.Group == 0) {
 		return nil
 	}
 	_, err := queryCore(n, func(core *replica.Core) (struct{}, error) { return struct{}{}, core.CheckWitness(witness) })
@@ -383,13 +390,13 @@ func (n *Node) CheckDiskSpace() error {
 
 // ListMembers returns the leader's view of the group, or nil if this member does not lead.
 func (n *Node) ListMembers() []statusapi.MetaNodeStatus {
-	members, _ := queryCore(n, (*replica.Core).ListMembers)
+	members, _ := n.listMembers()
 	var statuses []statusapi.MetaNodeStatus
 	for _, member := range members {
 		statuses = append(statuses, statusapi.MetaNodeStatus{
 			Name: member.Name, Address: member.Address, Role: member.GetRole(),
 			IsUp: member.IsReachable, LagEntries: member.LagEntries,
-			Problem: member.DescribeProblem(),
+			Problem: member.DescribeProblem(), Slowness: member.Slowness,
 		})
 	}
 	return statuses

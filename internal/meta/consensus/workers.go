@@ -14,6 +14,7 @@ import (
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus/checkpoint"
 	"photostore/internal/meta/consensus/replica"
+	"photostore/internal/meta/consensus/slowness"
 )
 
 const (
@@ -73,7 +74,11 @@ func (n *Node) executeAppends(tasks []replica.AppendTask) error {
 	if err := n.storage.Append(tasks); err != nil {
 		return err
 	}
-	n.metrics.appendSeconds.Observe(time.Since(start).Seconds())
+	duration := time.Since(start)
+	n.metrics.appendSeconds.Observe(duration.Seconds())
+	if slices.ContainsFunc(tasks, replica.AppendTask.HasEntries) {
+		n.useDetector(func(detector *slowness.Detector) { detector.RecordWrite(duration) })
+	}
 	return n.updateCore(func(core *replica.Core) { core.CompleteAppend(tasks) })
 }
 
@@ -86,7 +91,9 @@ func (n *Node) executeApplies(tasks []replica.ApplyTask) error {
 	if err != nil {
 		return err
 	}
-	n.metrics.applySeconds.Observe(time.Since(start).Seconds())
+	duration := time.Since(start)
+	n.metrics.applySeconds.Observe(duration.Seconds())
+	n.useDetector(func(detector *slowness.Detector) { detector.RecordApply(duration) })
 	return n.updateCore(func(core *replica.Core) { core.CompleteApply(result) })
 }
 

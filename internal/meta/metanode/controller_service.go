@@ -17,7 +17,7 @@ import (
 var errNotLeader error = model.Errorf(model.CodeNotLeader, "this metadata node is not the leader")
 
 func (n *node) registerControllerHandlers(server *rpc.Server) {
-	wire.MethodCheckAddress.Handle(server, n.checkAddress)
+	wire.MethodCheckAddress.Handle(server, newAddressChecker(n.clientConfig.Credentials).checkAddress)
 	wire.MethodHeartbeat.Handle(server, n.handleHeartbeat)
 	handleOnLeader(n, server, wire.MethodGatewayHeartbeat, n.handleGatewayHeartbeat)
 	handleOnLeader(n, server, wire.MethodPreviewChange, previewChange)
@@ -102,6 +102,7 @@ func (n *node) assembleStatus(runner *controller.Runner) *statusapi.Status {
 	status.Clock = n.describeClock()
 	status.IsRecoverable, status.HasRecoveryGap = n.keeper.Load().Assess()
 	controller.Summarize(status)
+	status.Advice = append(status.Advice, adviseOnSlowMembers(status.MetaNodes)...)
 	n.upgrades.AddToStatus(status)
 	return status
 }

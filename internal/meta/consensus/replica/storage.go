@@ -31,6 +31,9 @@ type AppendTask struct {
 	isDiscard bool
 }
 
+// HasEntries reports whether the task writes log entries, and so needs a sync.
+func (t AppendTask) HasEntries() bool { return len(t.entries) > 0 }
+
 // ApplyTask holds committed entries. Tasks are executed and completed in the order of their issue.
 type ApplyTask struct{ message *raftpb.Message }
 
