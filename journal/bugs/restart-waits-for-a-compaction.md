@@ -1,4 +1,4 @@
-# A metadata node's restart waits for a compaction (open)
+# A metadata node's restart waited for a compaction
 
 **Found by** the measurements of restarts under load.
 
@@ -8,8 +8,8 @@
 
 **Failed attempt.** [The code review](../code-review.md#why-a-metadata-node-restarts-slowly-after-a-write-burst) replayed the log in a first `Open` without compactions. The second `Open` still waited.
 
-**Not built.** A `CompactionScheduler` of our own could refuse compactions until `Open` returns. That interface is experimental, and Pebble exports its own scheduler only for tests,
-so ours would have to schedule every compaction.
+**Rejected on paper.** A `CompactionConcurrencyRange` of zero during `Open` is outside Pebble's contract, and would last until the next flush.
 
-**Test.** `TestKnownBugRestartWaitsForACompaction` blocks the output of compactions, and is expected to fail. With compactions disabled, its database opens at once.
-The [slow reads of a cold group](../table-reads.md#what-remains) were measured once, on several hosts, and have no test.
+**Fix.** A `CompactionScheduler` of our own grants nothing until the database is open. A write that stalls on a full level 0 starts it early, or the open would never end.
+
+**Tests.** `TestRestartWaitsForNoCompaction` and `TestRestartCompactsIfWritesWouldStop`.

@@ -93,17 +93,22 @@ func formatDatabaseName(number uint64) string { return fmt.Sprintf("%s%06d", dat
 // array behind Pebble's queue of memtables keeps the replayed ones reachable for minutes. Without cgo they
 // then take the room below the heap limit, and the garbage collector runs without pause.
 func openDatabase(directory string, options *pebble.Options) (*pebble.DB, *pebblecheck.Chain, error) {
-	database, chain, err := pebblecheck.Open(directory, options, chainKeyPrefix)
+	deferringOptions, startCompactions := deferCompactions(options)
+	database, chain, err := pebblecheck.Open(directory, deferringOptions, chainKeyPrefix)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) {
 		return nil, nil, fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
 	}
-	if err != nil || database.Metrics().Levels[0].TableBytesFlushed < maxRetainedReplayBytes {
-		return database, chain, err
+	if err == nil && database.Metrics().Levels[0].TableBytesFlushed >= maxRetainedReplayBytes {
+		if err := database.Close(); err != nil {
+			return nil, nil, err
+		}
+		deferringOptions, startCompactions = deferCompactions(options)
+		database, chain, err = pebblecheck.Open(directory, deferringOptions, chainKeyPrefix)
 	}
-	if err := database.Close(); err != nil {
-		return nil, nil, err
+	if err == nil {
+		startCompactions()
 	}
-	return pebblecheck.Open(directory, options, chainKeyPrefix)
+	return database, chain, err
 }
 
 // switchDatabase opens and loads a database, makes it the durable choice, and removes all others.
