@@ -78,7 +78,8 @@ func (c *Client) retryOnLeader(
 	ctx context.Context, call func(ctx context.Context, address string) error,
 ) (attempts LeaderAttempts, err error) {
 	var backoff wait.Backoff
-	for retryDelay := time.Duration(0); ; retryDelay = backoff.Advance(minRetryDelay, maxRetryDelay) {
+	maxDelay := max(maxRetryDelay, c.minHedgeInterval)
+	for retryDelay := time.Duration(0); ; retryDelay = backoff.Advance(minRetryDelay, maxDelay) {
 		leader, leaderCtx := c.router.getLeader()
 		if leader != "" {
 			err = c.callWhileLeader(ctx, leaderCtx, leader, func(ctx context.Context) error {
@@ -116,9 +117,12 @@ func (c *Client) callWhileLeader(
 	defer context.AfterFunc(leaderCtx, cancel)()
 	interval := max(leaderCheckInterval, c.minHedgeInterval)
 	watcher := time.AfterFunc(interval, func() {
-		wait.Repeat(ctx, interval, func() {
+		var backoff wait.Backoff
+		wait.RunSteps(ctx, nil, func() time.Duration {
 			c.transport.CheckRoute(leader)
 			_, _ = c.RefreshState(ctx) // Only the routing hints in the answer matter.
+			// The leader is confirmed, and may be late because of the checks of a thousand background clients.
+			return backoff.Advance(interval, max(interval, 4*c.minHedgeInterval))
 		})
 	})
 	defer watcher.Stop()
