@@ -235,6 +235,8 @@ type Checkpoint struct {
 	ID       CheckpointID          `cbor:"1,keyasint"`
 	Position model.AppliedPosition `cbor:"2,keyasint"`
 	Files    []CheckpointFile      `cbor:"3,keyasint"`
+	// UnchangedNames lists, in order, the files that the evicted checkpoint of the request's ResumedID had too.
+	UnchangedNames []string `cbor:"791,keyasint,omitempty"`
 }
 
 // CheckpointFile is one file of a checkpoint.

@@ -30,11 +30,15 @@ const (
 )
 
 func (n *Node) runMaintenance() {
-	isDiskLow := false
+	isDiskLow, hasEvicted := false, false
 	wait.Repeat(n.ctx, maintenanceInterval, func() {
 		usage, err := n.config.FS.GetDiskUsage(n.config.Directory)
 		if err == nil {
-			isDiskLow = isBelowReserve(usage, n.config.ReserveBytes, isDiskLow)
+			isBelow := isBelowReserve(usage, n.config.ReserveBytes, isDiskLow)
+			// The checkpoints may pin the missing space, so a shortage begins only if it outlasts them by one interval.
+			// They stay during a shortage, since a snapshot is what moves the index to a larger disk.
+			hasEvicted = isBelow && !isDiskLow && !hasEvicted && n.evictCheckpoints()
+			isDiskLow = isBelow && !hasEvicted
 			err = n.truncateLog(usage, isDiskLow)
 		}
 		if err != nil {
@@ -43,6 +47,16 @@ func (n *Node) runMaintenance() {
 			n.config.Logger.Warn("cannot delete an unused checkpoint", "error", err)
 		}
 	})
+}
+
+// evictCheckpoints reports whether there were any.
+func (n *Node) evictCheckpoints() bool {
+	count, err := n.checkpoints.Evict()
+	if count > 0 {
+		n.config.Logger.Warn("the disk has reached its reserve; deleted the checkpoints that are being copied",
+			"count", count, "error", err)
+	}
+	return count > 0
 }
 
 // isBelowReserve requires a quarter more than the reserve to end a shortage, so that one compaction

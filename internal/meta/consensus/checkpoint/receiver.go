@@ -42,6 +42,7 @@ func (r Receiver) applyCallTimeout(ctx context.Context) (context.Context, contex
 
 // Fetch copies a checkpoint of the member at address to directory. If an earlier call was
 // interrupted, also by a crash, and the member still has that checkpoint, complete files are kept.
+// If the member has evicted it, the tables that its new checkpoint shares are kept.
 func (r Receiver) Fetch(ctx context.Context, address, directory string) (*wire.Checkpoint, error) {
 	// The ID file exists while directory holds only files of that checkpoint.
 	idPath := getIDPath(directory)
@@ -59,10 +60,10 @@ func (r Receiver) Fetch(ctx context.Context, address, directory string) (*wire.C
 		return nil, err
 	}
 	if checkpoint.ID != wire.CheckpointID(resumedID) {
-		if err := Discard(r.FS, directory); err != nil {
+		if err := keepOnly(r.FS, directory, checkpoint.UnchangedNames); err != nil {
 			return nil, err
 		}
-		if err := writeFile(r.FS, idPath, strconv.AppendUint(nil, uint64(checkpoint.ID), 10)); err != nil {
+		if err := writeID(r.FS, directory, checkpoint.ID); err != nil {
 			return nil, err
 		}
 	}
@@ -82,6 +83,10 @@ func Discard(fileSystem vfs.FS, directory string) error {
 }
 
 func getIDPath(directory string) string { return directory + ".id" }
+
+func writeID(fileSystem vfs.FS, directory string, id wire.CheckpointID) error {
+	return writeFile(fileSystem, getIDPath(directory), strconv.AppendUint(nil, uint64(id), 10))
+}
 
 // download copies and verifies checkpoint, and lets the member delete it.
 func (r Receiver) download(ctx context.Context, address string, checkpoint *wire.Checkpoint, directory string) error {

@@ -5,6 +5,7 @@ package checkpoint
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,6 +41,7 @@ type Source struct {
 	createMutex sync.Mutex
 	mutex       sync.Mutex
 	leases      map[wire.CheckpointID]*lease
+	evictions   map[wire.CheckpointID]eviction
 }
 
 type lease struct {
@@ -54,6 +56,7 @@ func NewSource(
 ) (*Source, error) {
 	source := &Source{
 		fileSystem: fileSystem, directory: directory, create: create, leases: map[wire.CheckpointID]*lease{},
+		evictions: map[wire.CheckpointID]eviction{},
 	}
 	return source, errors.Join(fileSystem.RemoveAll(directory), fileSystem.MkdirAll(directory, directoryMode))
 }
@@ -63,7 +66,13 @@ func (s *Source) Open(resumedID wire.CheckpointID) (*wire.Checkpoint, error) {
 	if checkpoint := s.renewLease(resumedID); checkpoint != nil {
 		return checkpoint, nil
 	}
-	return s.Create(s.create)
+	created, err := s.Create(s.create)
+	if err != nil {
+		return nil, err
+	}
+	opened := *created
+	opened.UnchangedNames = s.listUnchangedTables(resumedID, created)
+	return &opened, nil
 }
 
 // Create returns a new checkpoint, which create writes to a new directory.
@@ -95,7 +104,7 @@ func (s *Source) Read(request *wire.ReadCheckpointRequest) (*buffer.Buffer, erro
 	checkpoint := s.renewLease(request.ID)
 	if checkpoint == nil {
 		return nil, model.Errorf(model.CodeNotFound,
-			"checkpoint %d has expired, or its member was restarted", request.ID)
+			"checkpoint %d has expired, or its member was restarted or needed the disk space", request.ID)
 	}
 	_, isListed := slices.BinarySearchFunc(checkpoint.Files, request.Name,
 		func(file wire.CheckpointFile, name string) int { return strings.Compare(file.Name, name) })
@@ -126,7 +135,14 @@ func (s *Source) Close(id wire.CheckpointID) error {
 }
 
 // CloseExpired deletes the checkpoints that have not been used for idleTimeout.
-func (s *Source) CloseExpired() error { return s.closeUnused(maxCheckpointCount) }
+func (s *Source) CloseExpired() error {
+	s.mutex.Lock()
+	maps.DeleteFunc(s.evictions, func(_ wire.CheckpointID, evicted eviction) bool {
+		return time.Since(evicted.evictedAt) > idleTimeout
+	})
+	s.mutex.Unlock()
+	return s.closeUnused(maxCheckpointCount)
+}
 
 // CloseIdle deletes the checkpoints from before createdBefore that have not been used for maxIdleTime, and
 // reports whether those were all from before that time.
