@@ -315,7 +315,8 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A PUT that a proxy had held revived a deleted object](request-delayed-by-a-proxy.md)
 - [`member resolve` erased the other members before it had checked the chosen one](resolve-erases-before-verifying.md)
 - [`member resolve` named the time of the restart as the index's state](resolve-prints-restart-time.md)
-- [A metadata node's restart waits for a compaction (open)](restart-waits-for-a-compaction.md)
+- [A metadata node's restart waited for a compaction](restart-waits-for-a-compaction.md)
+- [A snapshot's source stopped the uploads](snapshot-source-pins-files.md)
 - [After a power loss, two dead data nodes stopped the cluster](restart-waits-for-two-dead-disks.md)
 - [A restore cannot return bytes that have been collected (open)](restore-cannot-return-collected-bytes.md)
 - [A restore gave a version the bytes of another upload with the same MD5 digest](restore-confuses-equal-md5.md)

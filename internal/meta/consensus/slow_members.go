@@ -42,7 +42,8 @@ func (n *Node) pingVoters() {
 		var pingers sync.WaitGroup
 		for _, address := range status.Voters {
 			if address != n.config.Address {
-				pingers.Go(func() { wait.RunSteps(ctx, nil, func() time.Duration { return n.pingVoter(ctx, address) }) })
+				ping := func() time.Duration { return n.pingVoter(ctx, address) }
+				pingers.Go(func() { wait.RunSteps(ctx, nil, ping) })
 			}
 		}
 		<-ctx.Done()
@@ -81,7 +82,8 @@ func (n *Node) handOverWhileSlow() {
 			name, err := queryCore(n, func(core *replica.Core) (string, error) { return handOver(core, successors) })
 			if err == nil {
 				attemptedAt = time.Now()
-				n.config.Logger.Warn("this leader is slow; transferring leadership", "successor", name, "cause", evidence)
+				n.config.Logger.Warn("this leader is slow; transferring leadership",
+					"successor", name, "cause", evidence)
 			}
 		}
 		return slowness.Window
