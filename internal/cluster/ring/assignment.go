@@ -44,8 +44,8 @@ type Assignment struct {
 	Partitions []AssignedPartition `cbor:"3,keyasint,omitempty"`
 }
 
-// BuildAssignment returns the assignment of a node of this map. candidates is m.Partitions(), or a
-// subsequence of it that includes every partition that the node holds.
+// BuildAssignment returns the assignment of a node of this map. candidates is m.PartitionsAndSlots(),
+// or a subsequence of it that includes every partition that the node holds.
 func (m *Map) BuildAssignment(node *Node, candidates iter.Seq[*Partition]) *Assignment {
 	assignment := &Assignment{Header: m.header, Node: *node}
 	for partition := range candidates {
@@ -74,7 +74,7 @@ func (m *Map) GetAssignedPartition(partition *Partition, node model.NodeID) Assi
 		assigned.Duty = DutyDeferred
 	default:
 		assigned.Duty = DutyBackfill
-		assigned.IsRepair = m.MeasureRedundancy(partition).CopyCount < m.GetReplicaCount()
+		assigned.IsRepair = m.MeasureRedundancy(partition).CopyCount < m.GetExpectedCopyCount(partition)
 	}
 	return assigned
 }

@@ -73,6 +73,9 @@ func (m *Map) ApplyDelta(delta *Delta) (*Map, error) {
 		next.putNode(node)
 	}
 	for _, partition := range delta.Partitions {
+		if partition != nil && partition.ID.IsSlot() {
+			next.prepareSlot(partition)
+		}
 		if partition == nil || !next.isPartitionValid(partition) {
 			return nil, fmt.Errorf("delta to epoch %d has the invalid partition record %+v", next.GetEpoch(), partition)
 		}
@@ -85,7 +88,12 @@ func (m *Map) ApplyDelta(delta *Delta) (*Map, error) {
 func (m *Map) isPartitionValid(partition *Partition) bool {
 	isUnknown := func(id model.NodeID) bool { return m.GetNode(id) == nil }
 	isOfOtherNode := func(retained CopyRange) bool { return !partition.IsHolder(retained.Node) }
-	return m.HasPartition(partition.ID) && len(partition.Owners) <= MaxReplicaCount &&
+	maxOwnerCount := MaxReplicaCount
+	if partition.ID.IsSlot() {
+		maxOwnerCount = 1
+	}
+	return m.HasPartition(partition.ID) && partition.Code == m.GetPartition(partition.ID).Code &&
+		len(partition.Owners) <= maxOwnerCount &&
 		!slices.ContainsFunc(partition.ListHolders(), isUnknown) &&
 		!slices.ContainsFunc(partition.RetainedRanges, isOfOtherNode)
 }

@@ -7,8 +7,8 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// This file is the only place that counts copies. Safety, spread, the order of repairs and the
-// guards on destructive commands all rest on MeasureRedundancy.
+// This file is the only place that counts copies. Safety, spread, the order of repairs and the guards on
+// destructive commands all rest on MeasureRedundancy, and on MeasureGroupRedundancy for stripes.
 //
 // Goal: a lower bound on the copies of every blob in a partition, from evidence alone. Being a
 // holder is no evidence, and neither is a plan.
@@ -67,7 +67,7 @@ func (r *Redundancy) LowerTo(other Redundancy) {
 
 // MeasureRedundancy returns the partition's verified redundancy. The nodes in excluded count as down.
 func (m *Map) MeasureRedundancy(partition *Partition, excluded ...model.NodeID) Redundancy {
-	return m.measureRedundancy(partition, m.GetReplicaCount(), excluded, m.GetDomainPath)
+	return m.measureRedundancy(partition, m.GetExpectedCopyCount(partition), excluded, m.GetDomainPath)
 }
 
 // CountVerifiedCopies returns the CopyCount of a partition with owners, for a caller that has no map. Its limit is the
@@ -93,14 +93,7 @@ func (m *Map) measureRedundancy(
 	if len(partition.Owners) == 0 {
 		return lowest // The partition has never taken a write, so no blob lacks a copy.
 	}
-	ranges := make([]CopyRange, 0, 2*MaxReplicaCount)
-	for _, owner := range partition.Owners {
-		ranges = append(ranges, m.getOwnerRange(owner))
-	}
-	ranges = slices.DeleteFunc(append(ranges, partition.RetainedRanges...), func(candidate CopyRange) bool {
-		node := m.GetNode(candidate.Node)
-		return node.Health.IsDown || node.Incarnation != candidate.Incarnation || slices.Contains(excluded, node.ID)
-	})
+	ranges := m.appendLiveRanges(make([]CopyRange, 0, 2*MaxReplicaCount), partition, excluded)
 	// Coverage falls only where a range ends.
 	lowest.LowerTo(measureRedundancyAt(ranges, 0, getPath))
 	for _, retained := range partition.RetainedRanges {
@@ -109,11 +102,24 @@ func (m *Map) measureRedundancy(
 	return lowest
 }
 
+// appendLiveRanges fills the empty slice ranges with the partition's evidence that counts now, the owners' first.
+func (m *Map) appendLiveRanges(ranges []CopyRange, partition *Partition, excluded []model.NodeID) []CopyRange {
+	for _, owner := range partition.Owners {
+		ranges = append(ranges, m.getOwnerRange(owner))
+	}
+	return slices.DeleteFunc(append(ranges, partition.RetainedRanges...), func(candidate CopyRange) bool {
+		node := m.GetNode(candidate.Node)
+		return node.Health.IsDown || node.Incarnation != candidate.Incarnation || slices.Contains(excluded, node.ID)
+	})
+}
+
+func (r CopyRange) covers(epoch model.Epoch) bool { return epoch >= r.From && epoch < r.Until }
+
 // measureRedundancyAt returns the redundancy of the blobs that were committed at epoch.
 func measureRedundancyAt(ranges []CopyRange, epoch model.Epoch, getPath func(model.NodeID) DomainPath) Redundancy {
 	paths := make([]DomainPath, 0, 2*MaxReplicaCount)
 	for _, candidate := range ranges {
-		if epoch >= candidate.From && epoch < candidate.Until {
+		if candidate.covers(epoch) {
 			paths = append(paths, getPath(candidate.Node))
 		}
 	}
@@ -159,6 +165,11 @@ func (m *Map) CountPartitionsBelow(copyCount int) int {
 // CheckCollectionSafety returns the reason why collection must not be turned on, or nil. While it
 // was off, as after a restore, blobs may have been stored on nodes that the map does not list as holders.
 func (m *Map) CheckCollectionSafety() error {
+	if groupCount, _ := m.countDamagedGroups(); groupCount > 0 {
+		return model.Errorf(model.CodeInvalidRequest,
+			"%d stripe groups lack a verified fragment, and after a restore collection could delete it; "+
+				"wait until `photostore status` shows that every object has its copies, or give --force", groupCount)
+	}
 	partitionCount := m.CountPartitionsBelow(m.GetReplicaCount())
 	if partitionCount == 0 {
 		return nil
@@ -175,7 +186,8 @@ func (m *Map) checkRemovalSafety(environment Environment) error {
 	if environment.Format < model.Format2 || !environment.IsCollectionOff {
 		return nil
 	}
-	partitionCount := m.CountPartitionsBelow(1)
+	_, groupCount := m.countDamagedGroups()
+	partitionCount := m.CountPartitionsBelow(1) + groupCount
 	if partitionCount == 0 {
 		return nil
 	}

@@ -20,7 +20,8 @@ const (
 
 type chunk struct {
 	// version is the highest Partition.Version in the chunk.
-	version    model.Epoch
+	version model.Epoch
+	// partitions is indexed by ID modulo chunkSize. It has nil between the slots of two stripe groups.
 	partitions []*Partition
 }
 
@@ -29,7 +30,8 @@ type chunk struct {
 type Map struct {
 	header Header
 	// nodes[id-1] is the node with that ID.
-	nodes   []*Node
+	nodes []*Node
+	// chunks has the partitions of the ring, and then the slots of the stripe groups.
 	chunks  []*chunk
 	domains *domainCache
 }
@@ -114,12 +116,27 @@ func (m *Map) findNode(matches func(*Node) bool) *Node {
 	return nil
 }
 
-// HasPartition reports whether id is below the partition count.
-func (m *Map) HasPartition(id model.PartitionID) bool { return int(id) < m.header.PartitionCount }
+// HasPartition reports whether id is below the partition count, or is a slot of a stripe group.
+func (m *Map) HasPartition(id model.PartitionID) bool {
+	if !id.IsSlot() {
+		return int(id) < m.header.PartitionCount
+	}
+	group, slot := id.LocateSlot()
+	return int(group) < m.GetGroupCount() && slot < len(m.GetGroup(group).Slots)
+}
+
+func (m *Map) countRingChunks() int { return (m.header.PartitionCount + chunkSize - 1) / chunkSize }
+
+func (m *Map) locateChunk(id model.PartitionID) int {
+	if id.IsSlot() {
+		return m.countRingChunks() + int(id-model.FirstSlotPartition)/chunkSize
+	}
+	return int(id / chunkSize)
+}
 
 // GetPartition returns the record of a partition for which HasPartition is true.
 func (m *Map) GetPartition(id model.PartitionID) *Partition {
-	return m.chunks[id/chunkSize].partitions[id%chunkSize]
+	return m.chunks[m.locateChunk(id)].partitions[id%chunkSize]
 }
 
 // LocateBlob returns the record of the partition that contains the blob.
@@ -127,12 +144,19 @@ func (m *Map) LocateBlob(id model.BlobID) *Partition {
 	return m.GetPartition(id.Partition(m.header.PartitionCount))
 }
 
-// Partitions yields every partition in ID order.
+// Partitions yields every partition of the ring in ID order.
 func (m *Map) Partitions() iter.Seq[*Partition] {
+	return yieldPartitions(m.chunks[:m.countRingChunks()])
+}
+
+// PartitionsAndSlots yields the partitions of the ring and then the slots of the stripe groups, in ID order.
+func (m *Map) PartitionsAndSlots() iter.Seq[*Partition] { return yieldPartitions(m.chunks) }
+
+func yieldPartitions(chunks []*chunk) iter.Seq[*Partition] {
 	return func(yield func(*Partition) bool) {
-		for _, group := range m.chunks {
+		for _, group := range chunks {
 			for _, partition := range group.partitions {
-				if !yield(partition) {
+				if partition != nil && !yield(partition) {
 					return
 				}
 			}
@@ -140,7 +164,7 @@ func (m *Map) Partitions() iter.Seq[*Partition] {
 	}
 }
 
-// PartitionsChangedSince yields the partitions whose record changed after epoch, in ID order.
+// PartitionsChangedSince yields the partitions and slots whose record changed after epoch, in ID order.
 func (m *Map) PartitionsChangedSince(epoch model.Epoch) iter.Seq[*Partition] {
 	return func(yield func(*Partition) bool) {
 		for _, group := range m.chunks {
@@ -148,7 +172,7 @@ func (m *Map) PartitionsChangedSince(epoch model.Epoch) iter.Seq[*Partition] {
 				continue
 			}
 			for _, partition := range group.partitions {
-				if partition.Version > epoch && !yield(partition) {
+				if partition != nil && partition.Version > epoch && !yield(partition) {
 					return
 				}
 			}
@@ -182,12 +206,19 @@ func (b *mapBuilder) putNode(node *Node) {
 	b.nodes[node.ID-1], b.isChanged = node, true
 }
 
+// putPartition stores the record of a partition that exists, or of the next slot.
 func (b *mapBuilder) putPartition(partition *Partition) {
-	index := partition.ID / chunkSize
+	index := b.locateChunk(partition.ID)
+	if index == len(b.chunks) {
+		b.chunks = append(b.chunks, &chunk{})
+	}
 	group := b.chunks[index]
-	if group == b.base.chunks[index] {
+	if index < len(b.base.chunks) && group == b.base.chunks[index] {
 		group = &chunk{version: group.version, partitions: slices.Clone(group.partitions)}
 		b.chunks[index] = group
+	}
+	for len(group.partitions) <= int(partition.ID%chunkSize) {
+		group.partitions = append(group.partitions, nil)
 	}
 	group.version = max(group.version, partition.Version)
 	group.partitions[partition.ID%chunkSize], b.isChanged = partition, true

@@ -143,7 +143,7 @@ func (b *mapBuilder) setHealth(changes []HealthChange) {
 		b.editNode(node).Health = change.Health
 	}
 	if hasRecovery {
-		for partition := range b.base.Partitions() {
+		for partition := range b.base.PartitionsAndSlots() {
 			b.releaseFormerOwners(partition)
 		}
 	}
@@ -172,7 +172,10 @@ func (b *mapBuilder) retireNode(node *Node) error {
 			"retiring %s would leave %d data nodes for %d replicas: add a node first",
 			node.Name, remaining, b.GetTargetReplicaCount())
 	}
-	return nil
+	if node.Health.IsDead {
+		return nil // It was no member, so its retirement takes nothing from the stripes.
+	}
+	return b.checkStripeTolerance(b.GetTargetReplicaCount())
 }
 
 func (b *mapBuilder) cancelRetirement(node *Node) error {
@@ -213,7 +216,7 @@ func (b *mapBuilder) forgetNode(node *Node) error {
 }
 
 func (b *mapBuilder) checkHoldsNothing(node *Node) error {
-	for partition := range b.Partitions() {
+	for partition := range b.PartitionsAndSlots() {
 		if partition.IsHolder(node.ID) {
 			return model.Errorf(model.CodeInvalidRequest,
 				"data node %s still holds partition %d: retire it and wait until it is drained",

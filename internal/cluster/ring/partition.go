@@ -25,7 +25,10 @@ type Owner struct {
 type Partition struct {
 	_  struct{} `cbor:",toarray"`
 	ID model.PartitionID
+	// Code is that of the stripe group if the partition is a slot, which needs format 5. Otherwise it is zero.
+	Code model.StripeCode `cbor:"-"`
 	// Owners is empty until the cluster first has N nodes, and has at least N distinct nodes from then on.
+	// A slot has at most one.
 	Owners []Owner
 	// FormerOwners were replaced and keep their copies (invariant I3). None of them is an owner.
 	FormerOwners []model.NodeID

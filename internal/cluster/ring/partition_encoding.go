@@ -5,11 +5,19 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// The first bytes of CBOR arrays of five and of six elements.
+// The first bytes of CBOR arrays of five, six and two elements.
 const (
 	shortPartitionHead = 0x85
 	longPartitionHead  = 0x86
+	slotPartitionHead  = 0x82
 )
+
+// slotPartition is the encoding of a slot, which format 5 introduced. Record has no Code.
+type slotPartition struct {
+	_      struct{} `cbor:",toarray"`
+	Code   model.StripeCode
+	Record *Partition
+}
 
 // partitionWithLostBlobs is the encoding of a Partition with LostBlobs, which format 4 introduced.
 type partitionWithLostBlobs Partition
@@ -33,6 +41,11 @@ type shortPartition struct {
 
 // MarshalCBOR implements cbor.Marshaler.
 func (p *Partition) MarshalCBOR() ([]byte, error) {
+	if p.Code != (model.StripeCode{}) {
+		record := *p
+		record.Code = model.StripeCode{}
+		return codec.Marshal(&slotPartition{Code: p.Code, Record: &record}), nil
+	}
 	if p.LostBlobs != nil {
 		return codec.Marshal((*partitionWithLostBlobs)(p)), nil
 	}
@@ -54,6 +67,11 @@ func (p *Partition) UnmarshalCBOR(data []byte) error {
 		err = codec.Unmarshal(data, &long.shortPartition)
 	case len(data) > 0 && data[0] == longPartitionHead:
 		err = codec.Unmarshal(data, &long)
+	case len(data) > 0 && data[0] == slotPartitionHead:
+		slot := slotPartition{Record: p}
+		err = codec.Unmarshal(data, &slot)
+		p.Code = slot.Code
+		return err
 	default:
 		return codec.Unmarshal(data, (*partitionWithLostBlobs)(p))
 	}

@@ -31,6 +31,9 @@ func (m *Map) HasTargetCopies(partition *Partition) bool {
 
 // isOwnerCountValid reports whether a move may give the partition ownerCount owners.
 func (m *Map) isOwnerCountValid(partition *Partition, ownerCount int) bool {
+	if partition.ID.IsSlot() {
+		return ownerCount == 1
+	}
 	return ownerCount >= m.GetReplicaCount() && ownerCount <= max(m.GetTargetReplicaCount(), len(partition.Owners))
 }
 
@@ -51,6 +54,11 @@ func (b *mapBuilder) setReplicaCount(replicaCount int) error {
 		return model.Errorf(model.CodeInvalidRequest,
 			"%d replicas need as many data nodes, and the cluster has %d that are neither dead nor retiring: "+
 				"add nodes first", replicaCount, memberCount)
+	}
+	if replicaCount > b.GetTargetReplicaCount() {
+		if err := b.checkStripeTolerance(replicaCount); err != nil {
+			return err
+		}
 	}
 	b.putReplicaCounts(min(b.GetReplicaCount(), replicaCount), replicaCount)
 	if b.GetReplicaCount() < minMaintenanceReplicaCount {

@@ -52,7 +52,7 @@ type byteBalancer struct {
 }
 
 // balanceBytes returns the deviation that remains for each member.
-func (l *layout) balanceBytes(placementMap *ring.Map, totalBytes int64) (residuals []float64) {
+func (l *layout) balanceBytes(totalBytes int64) (residuals []float64) {
 	b := &byteBalancer{
 		layout:         l,
 		isRepair:       make([]bool, len(l.slots)),
@@ -61,19 +61,19 @@ func (l *layout) balanceBytes(placementMap *ring.Map, totalBytes int64) (residua
 		blockedDomains: make([]map[int]int32, len(l.members)),
 		zoneSurpluses:  make([]float64, l.domainCounts[ring.LevelZone]),
 	}
-	for partition := range placementMap.Partitions() {
-		b.markRepairs(placementMap, partition)
+	for _, partition := range l.partitions {
+		b.markRepairs(partition)
 	}
 	for slot, owner := range l.slots {
 		if owner != vacant {
 			b.balances[owner].Bytes += l.getBytes(slot)
 		}
 	}
-	l.assignShares(placementMap, totalBytes, b.balances)
+	l.assignShares(l.placementMap, totalBytes, b.balances)
 	lacksSlot := func(slot int, index int32) bool {
 		return b.balances[index].getDeviation(l.getBytes(slot)) < -targetDeviation
 	}
-	for partition := range placementMap.Partitions() {
+	for _, partition := range l.partitions {
 		l.returnToFormerOwners(partition, lacksSlot, b.assignSlot)
 	}
 	var vacancies []int
@@ -87,7 +87,7 @@ func (l *layout) balanceBytes(placementMap *ring.Map, totalBytes int64) (residua
 		}
 	}
 	b.fillVacancies(vacancies)
-	l.assignShares(placementMap, totalBytes, b.balances)
+	l.assignShares(l.placementMap, totalBytes, b.balances)
 	b.correctDeviations()
 	for _, balance := range b.balances {
 		residuals = append(residuals, math.Abs(balance.getDeviation(0)))
@@ -96,11 +96,12 @@ func (l *layout) balanceBytes(placementMap *ring.Map, totalBytes int64) (residua
 }
 
 // markRepairs marks the slots whose owner has failed, or is still copying in place of a failed one.
-func (b *byteBalancer) markRepairs(placementMap *ring.Map, partition *ring.Partition) {
-	needsRepair := func(id model.NodeID) bool { return placementMap.GetNode(id).NeedsRepair() }
+func (b *byteBalancer) markRepairs(partition *ring.Partition) {
+	needsRepair := func(id model.NodeID) bool { return id != 0 && b.placementMap.GetNode(id).NeedsRepair() }
 	for position, owner := range b.listKeptOwners(partition) {
-		b.isRepair[b.getFirstSlot(partition.ID)+position] = needsRepair(owner.Node) ||
-			(owner.Confirmed == 0 && slices.ContainsFunc(partition.FormerOwners, needsRepair))
+		slot := b.getFirstSlot(partition.ID) + position
+		b.isRepair[slot] = needsRepair(owner.Node) ||
+			(owner.Confirmed == 0 && slices.ContainsFunc(b.getRecord(slot).FormerOwners, needsRepair))
 	}
 }
 

@@ -16,8 +16,20 @@ const (
 	sampleCount = 16
 )
 
+// layoutInput is what a layout places: the ring, or the stripe groups of one code.
+type layoutInput struct {
+	placementMap *ring.Map
+	// partitions is indexed by their IDs, as usage is.
+	partitions []*ring.Partition
+	// slotRecords is nil for the ring. For stripe groups, it has the record in placementMap of each slot of the layout.
+	slotRecords []*ring.Partition
+	// usage is nil in a layout if there are too few blobs to balance the bytes.
+	usage Usage
+}
+
 // layout is a plan under construction. A slot is one vnode: partition*replicaCount + position.
 type layout struct {
+	layoutInput
 	*topology
 	// keptOwners has replicaCount of the owners of each partition that has more.
 	keptOwners map[model.PartitionID][]ring.Owner
@@ -29,17 +41,15 @@ type layout struct {
 	memberIndexes []int32
 	// vnodeCounts is indexed by member.
 	vnodeCounts []int
-	// usage is nil if there are too few blobs to balance the bytes.
-	usage  Usage
-	random *rand.Rand
+	random      *rand.Rand
 }
 
 // newLayout keeps the current owners that are members and respect the failure domains.
-func newLayout(placementMap *ring.Map, domains *topology, usage Usage) *layout {
-	slotCount := placementMap.GetPartitionCount() * domains.replicaCount
+func newLayout(input layoutInput, domains *topology) *layout {
+	placementMap, slotCount := input.placementMap, len(input.partitions)*domains.replicaCount
 	l := &layout{
 		topology:    domains,
-		usage:       usage,
+		layoutInput: input,
 		slots:       slices.Repeat([]int32{vacant}, slotCount),
 		isCopied:    make([]bool, slotCount),
 		vnodeCounts: make([]int, len(domains.members)),
@@ -49,16 +59,17 @@ func newLayout(placementMap *ring.Map, domains *topology, usage Usage) *layout {
 	for index, candidate := range domains.members {
 		l.memberIndexes[candidate.node.ID] = int32(index)
 	}
-	l.removeSurplusOwners(placementMap)
-	for partition := range placementMap.Partitions() {
+	l.removeSurplusOwners()
+	for _, partition := range l.partitions {
 		for position, owner := range l.listKeptOwners(partition) {
 			if slot, index := l.getFirstSlot(partition.ID)+position, l.findMember(partition, owner); index != vacant {
 				l.setOwner(slot, index)
-				l.isCopied[slot] = owner.Confirmed != 0 || owner.SubstituteFor != 0 || !placementMap.IsMoving(partition)
+				l.isCopied[slot] = owner.Confirmed != 0 || owner.SubstituteFor != 0 ||
+					!placementMap.IsMoving(l.getRecord(slot))
 			}
 		}
 	}
-	for partition := range placementMap.Partitions() {
+	for _, partition := range l.partitions {
 		l.removeConflicts(l.getFirstSlot(partition.ID))
 		l.returnToFormerOwners(partition, func(slot int, _ int32) bool { return l.slots[slot] == vacant }, l.setOwner)
 		l.cancelBlockedCopies(partition)
@@ -86,6 +97,14 @@ func (l *layout) listKeptOwners(partition *ring.Partition) []ring.Owner {
 
 func (l *layout) getFirstSlot(partition model.PartitionID) int {
 	return int(partition) * l.replicaCount
+}
+
+// getRecord returns the record that has the slot's holders.
+func (l *layout) getRecord(slot int) *ring.Partition {
+	if l.slotRecords != nil {
+		return l.slotRecords[slot]
+	}
+	return l.partitions[slot/l.replicaCount]
 }
 
 func (l *layout) getBytes(slot int) int64 {
@@ -159,7 +178,8 @@ func (l *layout) returnToFormerOwners(
 		}
 		for position := range l.replicaCount {
 			slot := l.getFirstSlot(partition.ID) + position
-			if !l.isCopied[slot] && shouldReturn(slot, index) && l.isAllowed(slot, index) {
+			hasBlobs := slices.Contains(l.getRecord(slot).FormerOwners, id)
+			if hasBlobs && !l.isCopied[slot] && shouldReturn(slot, index) && l.isAllowed(slot, index) {
 				assign(slot, index)
 				l.isCopied[slot] = true
 			}
@@ -178,7 +198,7 @@ func (l *layout) cancelBlockedCopies(partition *ring.Partition) {
 		for index := range int32(len(l.members)) {
 			if node := l.members[index].node; node.CanStore() && l.isAllowed(slot, index) {
 				l.setOwner(slot, vacant)
-				if slices.Contains(partition.FormerOwners, node.ID) {
+				if slices.Contains(l.getRecord(slot).FormerOwners, node.ID) {
 					l.setOwner(slot, index)
 					l.isCopied[slot] = true
 					break
@@ -209,12 +229,12 @@ func (l *layout) listBounds() (lower, upper []int) {
 
 // balanceVnodes fills the vacancies and brings every member within one vnode of its target, as far as
 // the slots without bytes allow.
-func (l *layout) balanceVnodes(placementMap *ring.Map) {
+func (l *layout) balanceVnodes() {
 	lower, upper := l.listBounds()
 	lacksSlot := func(slot int, index int32) bool {
 		return l.getBytes(slot) == 0 && l.vnodeCounts[index] < lower[index]
 	}
-	for partition := range placementMap.Partitions() {
+	for _, partition := range l.partitions {
 		l.returnToFormerOwners(partition, lacksSlot, l.setOwner)
 	}
 	order := slices.DeleteFunc(l.random.Perm(len(l.slots)), func(slot int) bool { return l.getBytes(slot) > 0 })

@@ -80,29 +80,37 @@ func ComputePlan(placementMap *ring.Map, usage Usage) *Plan {
 	if len(nodes) < placementMap.GetReplicaCount() {
 		return nil
 	}
-	replicaCount := countPlannedOwners(placementMap, nodes)
-	totalBytes, hasEnoughBlobs := usage.measure(replicaCount, len(nodes))
+	input := layoutInput{placementMap: placementMap, usage: usage}
+	input.partitions = make([]*ring.Partition, 0, placementMap.GetPartitionCount())
+	input.partitions = slices.AppendSeq(input.partitions, placementMap.Partitions())
+	plan := computeLayout(input, nodes, countPlannedOwners(placementMap, nodes))
+	plan.describeDomains(placementMap, nodes)
+	return plan
+}
+
+// computeLayout gives each partition of input replicaCount owners among nodes.
+func computeLayout(input layoutInput, nodes []*ring.Node, replicaCount int) *Plan {
+	totalBytes, hasEnoughBlobs := input.usage.measure(replicaCount, len(nodes))
 	if !hasEnoughBlobs {
-		usage = nil
+		input.usage = nil
 	}
-	builder := newLayout(placementMap, newTopology(placementMap, nodes, replicaCount), usage)
+	builder := newLayout(input, newTopology(input.placementMap, nodes, replicaCount, len(input.partitions)))
 	plan := &Plan{
 		replicaCount: replicaCount,
 		owners:       make([]model.NodeID, len(builder.slots)),
-		targets:      make([]float64, placementMap.GetMaxNodeID()+1),
+		targets:      make([]float64, input.placementMap.GetMaxNodeID()+1),
 		topology:     builder.topology,
 	}
 	if hasEnoughBlobs {
-		plan.residuals, plan.totalBytes = builder.balanceBytes(placementMap, totalBytes), totalBytes
+		plan.residuals, plan.totalBytes = builder.balanceBytes(totalBytes), totalBytes
 	}
-	builder.balanceVnodes(placementMap)
+	builder.balanceVnodes()
 	for slot, index := range builder.slots {
 		plan.owners[slot] = nodes[index].ID
 	}
 	for _, planned := range builder.members {
 		plan.targets[planned.node.ID] = planned.target
 	}
-	plan.describeDomains(placementMap, nodes)
 	return plan
 }
 
@@ -110,7 +118,7 @@ func ComputePlan(placementMap *ring.Map, usage Usage) *Plan {
 func (p *Plan) describeDomains(placementMap *ring.Map, nodes []*ring.Node) {
 	p.MinDomainCounts = p.topology.countMinDomains()
 	if replicaCount := placementMap.GetReplicaCount(); replicaCount < p.replicaCount {
-		for level, count := range newTopology(placementMap, nodes, replicaCount).countMinDomains() {
+		for level, count := range newTopology(placementMap, nodes, replicaCount, 1).countMinDomains() {
 			p.MinDomainCounts[level] = min(p.MinDomainCounts[level], count)
 		}
 	}

@@ -20,10 +20,10 @@ type surplusRemover struct {
 }
 
 // removeSurplusOwners sets l.keptOwners. It evens the bytes if l.usage is not nil, and otherwise the vnodes.
-func (l *layout) removeSurplusOwners(placementMap *ring.Map) {
+func (l *layout) removeSurplusOwners() {
 	getLoad := func(partition *ring.Partition) float64 { return float64(1 + l.usage.GetBytes(partition.ID)) }
 	var oversized []*ring.Partition
-	for partition := range placementMap.Partitions() {
+	for _, partition := range l.partitions {
 		if len(partition.Owners) > l.replicaCount {
 			oversized = append(oversized, partition)
 		}
@@ -34,12 +34,12 @@ func (l *layout) removeSurplusOwners(placementMap *ring.Map) {
 	r := &surplusRemover{layout: l}
 	r.excesses, r.undecided = make([]float64, len(l.members)), make([]float64, len(l.members))
 	totalLoad := 0.0
-	for partition := range placementMap.Partitions() {
+	for _, partition := range l.partitions {
 		totalLoad += getLoad(partition)
 		r.addLoad(r.excesses, partition, partition.Owners, getLoad(partition))
 	}
 	for index, candidate := range l.members {
-		r.excesses[index] -= candidate.target * totalLoad / float64(placementMap.GetPartitionCount())
+		r.excesses[index] -= candidate.target * totalLoad / float64(len(l.partitions))
 	}
 	for _, partition := range oversized {
 		r.addLoad(r.undecided, partition, partition.Owners, getLoad(partition))

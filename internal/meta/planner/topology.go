@@ -87,8 +87,9 @@ func findMostCommonRack(paths []ring.DomainPath, indexes []int) (ring.DomainPath
 	return paths[best], getCount(best)
 }
 
-// newTopology needs at least replicaCount nodes of placementMap.
-func newTopology(placementMap *ring.Map, nodes []*ring.Node, replicaCount int) *topology {
+// newTopology divides partitionCount partitions among nodes of placementMap. A node gets several owners of one
+// partition only if there are fewer nodes than replicaCount, which only the slots of a stripe group allow.
+func newTopology(placementMap *ring.Map, nodes []*ring.Node, replicaCount, partitionCount int) *topology {
 	result := &topology{root: &domain{ownerLimit: replicaCount}, members: make([]member, len(nodes))}
 	result.replicaCount, result.isSingleHost = replicaCount, true
 	paths := make([]ring.DomainPath, len(nodes))
@@ -114,14 +115,13 @@ func newTopology(placementMap *ring.Map, nodes []*ring.Node, replicaCount int) *
 			result.members[index].domains[level], current = indexes[key], levels[level][indexes[key]]
 		}
 		result.members[index].node = nodes[index]
-		*current = domain{memberIndex: index, weight: float64(nodes[index].Weight), ownerLimit: 1}
+		*current = domain{memberIndex: index, weight: float64(nodes[index].Weight), ownerLimit: replicaCount}
 	}
 	for level, domains := range slices.Backward(levels[:]) {
 		result.ownerLimits[level], result.domainCounts[level] = limitDomains(domains, replicaCount), len(domains)
 	}
-	partitionCount := float64(placementMap.GetPartitionCount())
 	targets, limits := make([]float64, len(nodes)), slices.Repeat([]float64{math.Inf(1)}, len(nodes))
-	result.root.distribute(partitionCount*float64(replicaCount), partitionCount, limits, targets)
+	result.root.distribute(float64(partitionCount*replicaCount), float64(partitionCount), limits, targets)
 	for index, target := range targets {
 		result.members[index].target = target
 	}
@@ -140,9 +140,12 @@ func (t *topology) countMinDomains() (counts ring.DomainCounts) {
 }
 
 // getDomain returns equal values for members that may take the same slots of a donor: the member's domain at the
-// widest level at which no two owners of a partition share one.
+// widest level at which no two owners of a partition share one, or else the member itself.
 func (t *topology) getDomain(index int32) int {
-	return int(t.members[index].domains[slices.Index(t.ownerLimits[:], 1)])
+	if level := slices.Index(t.ownerLimits[:], 1); level >= 0 {
+		return int(t.members[index].domains[level])
+	}
+	return int(index)
 }
 
 // limitDomains sets the weights and owner limits of one level of the tree from the level below,

@@ -103,7 +103,7 @@ func TestGainingZonesMovesOnlyCopiesThatShareAZone(t *testing.T) {
 	requireDomainCounts(t, placementMap, ring.DomainCounts{3, 3, 3, 3})
 }
 
-func setZoneHealth(t *testing.T, placementMap *ring.Map, zone string, health ring.Health) *ring.Map {
+func setZoneHealth(t testing.TB, placementMap *ring.Map, zone string, health ring.Health) *ring.Map {
 	var change ring.Change
 	for node := range placementMap.Nodes() {
 		if node.Zone == zone {

@@ -61,3 +61,12 @@ func NewMove(placementMap *ring.Map, partition model.PartitionID, owners ...mode
 	}
 	return move
 }
+
+// ZoneCode is the erasure code of a cluster in three zones.
+var ZoneCode = model.StripeCode{DataCount: 7, ParityCount: 5}
+
+// AddGroups returns the map with count further stripe groups, which have no owners.
+func AddGroups(t require.TestingT, placementMap *ring.Map, code model.StripeCode, count int) *ring.Map {
+	added := &ring.AddGroups{First: model.GroupID(placementMap.GetGroupCount()), Count: count, Code: code}
+	return ApplyChange(t, placementMap, ring.Change{AddGroups: added})
+}

@@ -87,6 +87,9 @@ func assignIfSet[Value any](destination, source *Value) {
 }
 
 func (t *Transaction) changeMap(change *ring.Change) error {
+	if change.AddGroups != nil {
+		return model.Errorf(model.CodeInvalidRequest, "the index does not store stripes")
+	}
 	next, err := t.PlacementMap.Apply(change, ring.Environment{
 		Format:           t.Format,
 		IsCollectionOff:  !t.Settings.CollectionEnabled,

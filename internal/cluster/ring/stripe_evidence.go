@@ -1,0 +1,121 @@
+package ring
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/model"
+)
+
+// GroupRedundancy holds lower bounds that apply to every stripe of a group. It rests on the evidence of each slot,
+// as evidence.go explains it.
+type GroupRedundancy struct {
+	// SpareCount is the number of verified fragments on nodes that are up, minus the code's DataCount. Some stripe may
+	// be unreadable if it is negative.
+	SpareCount int
+	// ToleratedCounts are the numbers of further domains, whichever they are, whose loss leaves DataCount fragments.
+	ToleratedCounts DomainCounts
+	// ToleratesZoneAndHost says the same of any zone together with any host.
+	ToleratesZoneAndHost bool
+}
+
+// LowerTo lowers each bound to that of other.
+func (r *GroupRedundancy) LowerTo(other GroupRedundancy) {
+	r.SpareCount = min(r.SpareCount, other.SpareCount)
+	for level, count := range other.ToleratedCounts {
+		r.ToleratedCounts[level] = min(r.ToleratedCounts[level], count)
+	}
+	r.ToleratesZoneAndHost = r.ToleratesZoneAndHost && other.ToleratesZoneAndHost
+}
+
+// IsAtLeast reports whether no bound is below that of other.
+func (r GroupRedundancy) IsAtLeast(other GroupRedundancy) bool {
+	r.LowerTo(other)
+	return r == other
+}
+
+// MeasureGroupRedundancy returns the group's verified redundancy. The nodes in excluded count as down.
+//
+// While a slot moves, its older fragments are on one node and its newer ones on another. The result is therefore that
+// of the least covered epoch, as for replicas. Of several copies of one fragment, only one counts.
+func (m *Map) MeasureGroupRedundancy(group Group, excluded ...model.NodeID) GroupRedundancy {
+	if group.isUnused() {
+		parityCount := int(group.Code.ParityCount)
+		return GroupRedundancy{parityCount, NewFullRedundancy(parityCount).DomainCounts, true}
+	}
+	lowest := m.measureGroupAt(group, 0, excluded)
+	for _, slot := range group.Slots {
+		for _, retained := range slot.RetainedRanges {
+			lowest.LowerTo(m.measureGroupAt(group, retained.Until, excluded))
+		}
+	}
+	return lowest
+}
+
+// isUnused reports whether a slot has never had an owner. No stripe is committed without the owners of all slots.
+func (g Group) isUnused() bool {
+	return slices.ContainsFunc(g.Slots, func(slot *Partition) bool { return len(slot.Owners) == 0 })
+}
+
+// measureGroupAt returns the redundancy of the stripes that were committed at epoch.
+func (m *Map) measureGroupAt(group Group, epoch model.Epoch, excluded []model.NodeID) (result GroupRedundancy) {
+	paths := make([]DomainPath, 0, model.MaxSlotCount)
+	for _, slot := range group.Slots {
+		for _, candidate := range m.appendLiveRanges(make([]CopyRange, 0, 4), slot, excluded) {
+			if candidate.covers(epoch) {
+				paths = append(paths, m.GetDomainPath(candidate.Node))
+				break
+			}
+		}
+	}
+	if result.SpareCount = len(paths) - int(group.Code.DataCount); result.SpareCount < 0 {
+		return result
+	}
+	var largestCounts DomainCounts
+	for level := range LevelCount {
+		counts := listFragmentCounts(make([]int, 0, model.MaxSlotCount), paths, level)
+		largestCounts[level] = counts[len(counts)-1]
+		lostCount := 0
+		for _, count := range slices.Backward(counts) {
+			if lostCount += count; lostCount <= result.SpareCount {
+				result.ToleratedCounts[level]++
+			}
+		}
+	}
+	result.ToleratesZoneAndHost = largestCounts[LevelZone]+largestCounts[LevelHost] <= result.SpareCount
+	return result
+}
+
+// listFragmentCounts appends the number of paths in each domain of the level, in ascending order. The unknown zone
+// may be any of the others, so it counts for each.
+func listFragmentCounts(counts []int, paths []DomainPath, level Level) []int {
+	for position, path := range paths {
+		isInDomain := func(other DomainPath) bool { return other[level] == path[level] }
+		if slices.ContainsFunc(paths[:position], isInDomain) {
+			continue
+		}
+		count := 0
+		for _, other := range paths {
+			if isInDomain(other) || other[level] == UnknownZone {
+				count++
+			}
+		}
+		counts = append(counts, count)
+	}
+	slices.Sort(counts)
+	return counts
+}
+
+// countDamagedGroups returns the number of stripe groups that lack a verified copy of some slot, and of those
+// that may have an unreadable stripe.
+func (m *Map) countDamagedGroups() (incompleteCount, unreadableCount int) {
+	for group := range m.Groups() {
+		spareCount := m.MeasureGroupRedundancy(group).SpareCount
+		if spareCount < int(group.Code.ParityCount) {
+			incompleteCount++
+		}
+		if spareCount < 0 {
+			unreadableCount++
+		}
+	}
+	return incompleteCount, unreadableCount
+}
