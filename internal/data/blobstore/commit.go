@@ -154,8 +154,9 @@ func (s *Store) waitUntilCommitIsDue(previousStartTime time.Time) (commit *openC
 			if commit == nil {
 				commit = s.beginCommit()
 			}
-			if deferred.PieceBytes > 0 {
+			if commit.job.SetDeferred(deferred.PieceBytes > 0); deferred.PieceBytes > 0 {
 				s.extendCommit(commit, s.queue.popLogged(deferred.PieceBytes), true)
+				commit.job.Finish() // The reads need not wait while the next piece is encoded.
 			} else {
 				s.extendCommit(commit, s.queue.popBackground(plan.EarlyBytes, &commit.abandoned), true)
 			}

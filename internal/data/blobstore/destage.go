@@ -261,7 +261,7 @@ func (s *Store) planDeferredWrite(commit *openCommit) diskqueue.DeferredPlan {
 	}
 	d := s.destager.Load()
 	status := d.log.GetStatus()
-	backlog.LogBytes, backlog.UsedLogBytes = status.SizeBytes, status.UsedBytes
+	backlog.LogBytes = status.SizeBytes
 	backlog.IsUrgent = d.urgencyCount.Load() > 0 || status.Failure != nil || status.IsLate
 	return s.options.Queue.PlanDeferredWrite(backlog)
 }

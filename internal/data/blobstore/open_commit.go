@@ -62,6 +62,9 @@ func (s *Store) finishCommit(
 	minBytes := int(min(backlog.ClientBytes, maxBatchBytes))
 	for deadline := time.Now().Add(plan.MaxDuration); !commit.needsSync; loggedBytes = 0 {
 		batch := s.queue.popBatch(&plan, loggedBytes, &commit.abandoned)
+		if len(batch.requests) > 0 {
+			commit.job.SetDeferred(false)
+		}
 		s.extendCommit(commit, batch, batch.hasLargeRecord())
 		commit.needsSync = commit.needsSync || (!time.Now().Before(deadline) && commit.written.bytes >= minBytes)
 	}

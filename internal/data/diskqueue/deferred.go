@@ -3,13 +3,17 @@ package diskqueue
 import "time"
 
 const (
-	// A deferred write waits up to maxDeferredDelay for others, with which it shares a seek.
+	// deferredPieceTime is the transfer time of one piece, which ends with the record that reaches it.
+	deferredPieceTime = 28 * time.Millisecond
+	// A write waits up to maxDeferredDelay for the rest of its piece.
 	maxDeferredDelay = 250 * time.Millisecond
-	// deferredPieceTime is the transfer time of one piece. It doubles while the log is more than half full.
-	deferredPieceTime = 16 * time.Millisecond
-	// Pieces share an fsync for up to maxUnsyncedTime, or until they hold 1/unsyncedShareDivisor of the log.
-	maxUnsyncedTime      = 500 * time.Millisecond
-	unsyncedShareDivisor = 4
+	// maxDeferredYieldTime bounds the time for which reads overtake one piece.
+	maxDeferredYieldTime = 250 * time.Millisecond
+	// Pieces share an fsync for up to maxUnsyncedTime.
+	maxUnsyncedTime = time.Second
+	// In a small log, one piece takes at most maxPiecePercent of the space, and the unsynced ones maxUnsyncedPercent.
+	maxPiecePercent    = 20
+	maxUnsyncedPercent = 35
 )
 
 // DeferredBacklog describes the writes that are durable in a log on another device, so that no client waits for them.
@@ -20,8 +24,8 @@ type DeferredBacklog struct {
 	// UnsyncedBytes have been written since UnsyncedTime ago, and need an fsync.
 	UnsyncedBytes int64
 	UnsyncedTime  time.Duration
-	// LogBytes is the size of the log, which has UsedLogBytes in use.
-	LogBytes, UsedLogBytes int64
+	// LogBytes is the size of the log, or zero for one that takes no more writes.
+	LogBytes int64
 	// IsUrgent means that the log is failing, or that someone waits until it is empty.
 	IsUrgent bool
 }
@@ -38,26 +42,40 @@ type DeferredPlan struct {
 // PlanDeferredWrite trades the seeks between reads and writes against the wait of a read behind one piece.
 // journal/upload-log.md has the measurements.
 func (s *Scheduler) PlanDeferredWrite(backlog DeferredBacklog) DeferredPlan {
-	pieceTime, isUrgent := deferredPieceTime, backlog.IsUrgent || 2*backlog.UsedLogBytes > backlog.LogBytes
-	if isUrgent {
-		pieceTime *= 2
+	pieceBytes := min(s.models[Write].estimateBytes(deferredPieceTime)+1, MaxRunBytes)
+	exceedsPercent := func(bytes, percent int64) bool {
+		return backlog.LogBytes > 0 && 100*bytes >= percent*backlog.LogBytes
 	}
-	pieceBytes := min(s.models[Write].estimateBytes(pieceTime)+1, MaxRunBytes)
 	plan := DeferredPlan{Delay: time.Hour}
 	if backlog.UnsyncedBytes > 0 {
 		plan.Delay = maxUnsyncedTime - backlog.UnsyncedTime
-		isLarge := backlog.LogBytes > 0 && backlog.UnsyncedBytes*unsyncedShareDivisor >= backlog.LogBytes
-		if plan.Delay <= 0 || isLarge || (isUrgent && backlog.ReadyBytes == 0) {
+		if plan.Delay <= 0 || exceedsPercent(backlog.UnsyncedBytes, maxUnsyncedPercent) ||
+			(backlog.IsUrgent && backlog.ReadyBytes == 0) {
 			return DeferredPlan{NeedsSync: true}
 		}
 	}
 	if backlog.ReadyBytes > 0 {
-		if isUrgent || backlog.ReadyBytes >= pieceBytes || backlog.Age >= maxDeferredDelay {
+		if backlog.ReadyBytes >= pieceBytes || exceedsPercent(backlog.ReadyBytes, maxPiecePercent) ||
+			backlog.Age >= maxDeferredDelay || backlog.IsUrgent {
 			return DeferredPlan{PieceBytes: pieceBytes}
 		}
 		plan.Delay = min(plan.Delay, maxDeferredDelay-backlog.Age)
 	}
 	return plan
+}
+
+// isCommitDeferred reports whether the waiting operations of the class Commit yield to all reads, and so add nothing
+// to their queue time. A client's write ends that: it waits for the same commit, or behind it.
+func (s *Scheduler) isCommitDeferred() bool {
+	waiting := s.waiting[Commit].operations
+	return len(waiting) == 1 && waiting[0].IsDeferred && s.queuedWriteBytes == 0
+}
+
+// SetDeferred sets Operation.IsDeferred for the job's further operations.
+func (j *Job) SetDeferred(isDeferred bool) {
+	if j != nil {
+		j.operation.IsDeferred = isDeferred
+	}
 }
 
 // PlanDeferredWrite calls Scheduler.PlanDeferredWrite. A nil Queue plans as for a disk of unknown speed.

@@ -60,6 +60,8 @@ type Operation struct {
 	Bytes int64
 	// IsFirstOfClass makes the operation overtake those of its class that wait. Its sender runs one at a time.
 	IsFirstOfClass bool
+	// IsDeferred marks an operation of a commit for which no client waits. It yields to the reads (deferred.go).
+	IsDeferred bool
 	// Timeout, MaxQueueTime and Caller are optional, and apply to ClientRead only. Timeout is the time
 	// for which the caller waits, and MaxQueueTime the wait from which it prefers another replica.
 	Timeout, MaxQueueTime time.Duration

@@ -109,7 +109,9 @@ func (s *Scheduler) getBacklog() backlog {
 		return result
 	}
 	result.activeUntil = s.progressAt + s.activeCost
-	result.waitingCost += s.waiting[Commit].cost + s.getWriteBacklogCost()
+	if !s.isCommitDeferred() {
+		result.waitingCost += s.waiting[Commit].cost + s.getWriteBacklogCost()
+	}
 	for class := Urgent; class < classCount; class++ {
 		first := s.waiting[class].getFirst()
 		if first != nil && s.getDueTime(first) <= result.activeUntil {
@@ -289,6 +291,9 @@ func (s *Scheduler) getWindow(now time.Duration) time.Duration {
 
 // getDueTime returns when the first operation of a class must start, for the class to get its floor.
 func (s *Scheduler) getDueTime(first *Operation) time.Duration {
+	if first.Class == Commit && s.isCommitDeferred() {
+		return first.submittedAt + maxDeferredYieldTime
+	}
 	// A commit has already waited for further writes. It yields briefly, because a GET has the lower latency limit,
 	// and beyond that only to a backlog of reads, down to its floor.
 	exceedsFloor := s.load.shares[first.Class]*float64(floorDivisors[first.Class]) >= 1
