@@ -133,7 +133,7 @@ type dataCommand struct {
 	FlashDir        string        `type:"path" env:"PHOTOSTORE_FLASH_DIR" placeholder:"DIR" help:"Directory on an SSD for a disposable cache of the disk. Each node needs its own."`
 	FlashSize       byteSize      `env:"PHOTOSTORE_FLASH_SIZE" placeholder:"SIZE" help:"Most bytes to cache in --flash-dir."`
 	FlashWriteLimit byteSize      `env:"PHOTOSTORE_FLASH_WRITE_LIMIT" placeholder:"SIZE" help:"Most bytes to write to --flash-dir in a day. The default is 1TiB."`
-	LogDir          string        `type:"path" env:"PHOTOSTORE_LOG_DIR" placeholder:"DIR" help:"Durable directory on an SSD for the recovery log, which shortens every write. Each node needs its own."`
+	LogDir          string        `type:"path" env:"PHOTOSTORE_LOG_DIR" placeholder:"DIR" help:"Durable directory on an SSD for new uploads and the recovery log, so that no write waits for the hard disk. Each node needs its own."`
 	LogSize         byteSize      `env:"PHOTOSTORE_LOG_SIZE" placeholder:"SIZE" help:"Most bytes to store in --log-dir. The default is 1GiB."`
 	ScrubInterval   time.Duration `default:"${default_scrub_interval}" help:"Time in which every stored byte is verified once."`
 	domainFlags

@@ -128,6 +128,12 @@ groups:
         annotations:
           summary: "The flash cache of {{ $labels.instance }} has failed, so all its reads go to the disk."
           remedy: Mount or replace the SSD. photostore status names the error. No data is at risk.
+      - alert: PhotostoreUploadLogFailed
+        expr: avg_over_time(photostore_upload_log_failed[5m]) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "The upload log of {{ $labels.instance }} has failed, so its uploads wait for the disk."
+          remedy: Free or replace the SSD, and restart the node. photostore status names the error.
       - alert: PhotostoreRepeatedCorruption
         expr: increase(photostore_data_corruptions_total[1d]) > 10
         labels: {severity: warning}

@@ -45,8 +45,31 @@ func TestUploadsSurviveACrashOfAllNodesAndTheLossOfTwoLogDirectories(t *testing.
 	require.NoError(t, os.WriteFile(filepath.Join(cluster.Dev.GetSSDDirectory("data-2"), "owner"), nil, 0o600))
 	cluster.Start(dataNodes...)
 	cluster.WaitForReadiness(dataNodes...)
-	status := cluster.WaitUntilSettled()
-	require.Contains(t, status.DataNodes[1].UploadLog.Error, "owner")
+	cluster.WaitUntilSettled()
+	require.EqualValues(t, 1, cluster.ReadMetric("data-2", "photostore_upload_log_failed"))
 	bucket.RequireObjects(expected)
 	cluster.WaitForCleanFsck("--deep")
+}
+
+func TestOnlyCopyReturnsFromALogDirectoryThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 1, ReplicaCount: 1, GatewayCount: 1, PartitionCount: 32, LogBytes: 16 << 20,
+		Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
+	})
+	bucket, directory := cluster.CreateBucket("photos"), cluster.Dev.GetSSDDirectory("data-1")
+	expected := bucket.PutRandomObjects("photo-", 5, 1000)
+	cluster.Kill("data-1")
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "owner"), nil, 0o600))
+	setLogBytes(t, cluster, 0)
+	cluster.Start("data-1")
+	harness.WaitUntil(t, func() error {
+		if paths, _ := filepath.Glob(filepath.Join(directory, "*.uploads")); len(paths) > 0 {
+			return fmt.Errorf("the former log directory still has %q", paths)
+		}
+		return nil
+	})
+	cluster.WaitForReadiness("data-1")
+	cluster.WaitUntilSettled()
+	bucket.RequireObjects(expected)
 }

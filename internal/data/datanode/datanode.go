@@ -84,7 +84,8 @@ type node struct {
 	reachability reachability
 
 	// logFS has the log directory, and fails every request if that was unavailable at the start.
-	logFS vfs.FS
+	logFS              vfs.FS
+	lostLogDirectories []string
 	// uploadLossHandler is reconciler. A loss before that exists is found by its first comparison.
 	uploadLossHandler atomic.Pointer[reconcile.Reconciler]
 

@@ -188,7 +188,7 @@ func (n *node) isFlashErasing() bool {
 
 // waitUntilErased covers the upload log, the disk and every flash directory that it has had.
 func (n *node) waitUntilErased(ctx context.Context) error {
-	logErr := n.store.WaitUntilUploadLogIsErased(ctx)
+	logErr := n.waitUntilUploadLogsAreErased(ctx)
 	if err := errors.Join(logErr, n.store.WaitUntilErased(ctx), n.formerFlash.waitUntilErased(ctx)); err != nil {
 		return err
 	}

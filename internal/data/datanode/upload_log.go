@@ -1,11 +1,15 @@
 package datanode
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"photostore/internal/base/nodedir"
 	"photostore/internal/base/telemetry"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
@@ -18,6 +22,14 @@ import (
 
 // openUploadLog gives the store the part of the log directory that the recovery log leaves.
 func (n *node) openUploadLog(config *Config) {
+	n.lostLogDirectories = logdir.ListLostDirectories(logdir.Options{
+		FS: config.FS, DataDirectory: config.Directory, Path: config.Log.Directory,
+	})
+	for _, directory := range n.lostLogDirectories {
+		if err := n.drainFormerUploadLog(config, directory); err != nil {
+			n.logger.Warn("a former log directory may still hold uploads", "error", err)
+		}
+	}
 	if config.Log.Directory == "" {
 		return
 	}
@@ -34,18 +46,29 @@ func (n *node) openUploadLog(config *Config) {
 	registerUploadLogMetrics(config.Metrics, n.store)
 }
 
-// drainFormerUploadLog empties the log in a directory that the node has used last, and will not use again.
+// drainFormerUploadLog empties the log in a directory that the node no longer uses.
 func (n *node) drainFormerUploadLog(config *Config, directory string) error {
-	if directory == config.Directory {
-		return nil
+	hasFiles, err := uploadlog.HasFiles(config.FS, directory, n.store.GetIdentity().DiskID)
+	if hasFiles {
+		err = n.store.DrainUploadLog(uploadlog.Options{FS: config.FS, Directory: directory})
 	}
-	err := n.store.DrainUploadLog(uploadlog.Options{
-		FS: config.FS, Directory: directory, MarkerName: logdir.OwnerFileName,
-	})
 	if err != nil {
 		return fmt.Errorf("empty the former log directory %s; unmount it to give up its files: %w", directory, err)
 	}
 	return nil
+}
+
+// waitUntilUploadLogsAreErased removes nothing from a lost directory, which may hold a blob's last copy.
+func (n *node) waitUntilUploadLogsAreErased(ctx context.Context) error {
+	for _, directory := range n.lostLogDirectories {
+		hasFiles, err := uploadlog.HasFiles(vfs.Default, directory, n.registration.Disk)
+		if err = cmp.Or(err, nodedir.CheckMounted(directory)); err != nil {
+			return fmt.Errorf("the former log directory %s cannot be checked: %w", directory, err)
+		} else if hasFiles {
+			return fmt.Errorf("the former log directory %s holds uploads; restart the node to move them", directory)
+		}
+	}
+	return n.store.WaitUntilUploadLogIsErased(ctx)
 }
 
 func (n *node) readFromUploadLog(read readRequest) {

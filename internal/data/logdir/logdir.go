@@ -50,13 +50,20 @@ func isDeviceError(err error) bool {
 	}, func(target syscall.Errno) bool { return errors.Is(err, target) })
 }
 
-// binding is the content of both files.
+// binding is the content of the log directory's file.
 type binding struct {
 	Disk model.DiskID `json:"disk"`
 	// ID is drawn when the log directory is created. It is zero for the data directory itself.
 	ID uint64 `json:"id"`
 	// Path is where the directory was at its last use. Only the data directory's file has it.
 	Path string `json:"path,omitempty"`
+}
+
+// reference is the content of the data directory's file.
+type reference struct {
+	binding
+	// LostPaths are the former log directories whose files could not be moved, and may still exist.
+	LostPaths []string `json:"lost_paths,omitempty"`
 }
 
 // Options configures Open.
@@ -101,7 +108,7 @@ func (o *Options) claimDirectory() (owner binding, lock io.Closer, err error) {
 	owner, isNew, err := o.checkOwner()
 	if err == nil && isNew {
 		owner = binding{Disk: o.Disk, ID: model.DrawID()}
-		err = o.writeBinding(o.FS.PathJoin(o.Path, OwnerFileName), owner)
+		err = o.writeFile(o.FS.PathJoin(o.Path, OwnerFileName), reference{binding: owner})
 	}
 	if err != nil {
 		return binding{}, nil, errors.Join(err, lock.Close())
@@ -111,7 +118,8 @@ func (o *Options) claimDirectory() (owner binding, lock io.Closer, err error) {
 }
 
 func (o *Options) checkOwner() (owner binding, isNew bool, err error) {
-	owner, err = o.readBinding(o.FS.PathJoin(o.Path, OwnerFileName))
+	stored, err := o.readFile(o.FS.PathJoin(o.Path, OwnerFileName))
+	owner = stored.binding
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		// A running node may have created a file of its upload log while the directory was being emptied.
@@ -133,41 +141,54 @@ func (o *Options) checkOwner() (owner binding, isNew bool, err error) {
 // switchDirectory makes current the directory that the disk names.
 func (o *Options) switchDirectory(current binding) error {
 	referencePath := o.FS.PathJoin(o.DataDirectory, referenceFileName)
-	former, err := o.readBinding(referencePath)
+	former, err := o.readFile(referencePath)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		former = binding{Disk: o.Disk}
+		former.binding = binding{Disk: o.Disk}
 	case err != nil:
 		o.Logger.Warn("cannot tell which log directory this disk used last", "error", err)
-		return o.writeBinding(referencePath, current)
+		return o.writeFile(referencePath, reference{binding: current})
 	}
-	if former == current {
+	if former.binding == current {
 		return nil
 	}
+	next := reference{binding: current, LostPaths: former.LostPaths}
 	if former.ID != current.ID {
-		if err := o.moveFiles(former, current); err != nil {
+		isLost, err := o.moveFiles(former.binding, current)
+		if err != nil {
 			return err
 		}
+		if isLost && !slices.Contains(next.LostPaths, former.Path) {
+			next.LostPaths = append(next.LostPaths, former.Path)
+		}
 	}
-	return o.writeBinding(referencePath, current)
+	return o.writeFile(referencePath, next)
 }
 
-func (o *Options) moveFiles(former, current binding) error {
+// ListLostDirectories returns the former log directories of a disk, other than Path, that Open found missing,
+// exchanged or unreadable.
+func ListLostDirectories(options Options) []string {
+	// Open has replaced a damaged file, and a missing one lists nothing.
+	stored, _ := options.readFile(options.FS.PathJoin(options.DataDirectory, referenceFileName))
+	return slices.DeleteFunc(stored.LostPaths, func(path string) bool { return path == options.Path })
+}
+
+func (o *Options) moveFiles(former, current binding) (isLost bool, _ error) {
 	if former.ID != 0 {
-		owner, err := o.readBinding(o.FS.PathJoin(former.Path, OwnerFileName))
+		owner, err := o.readFile(o.FS.PathJoin(former.Path, OwnerFileName))
 		if err != nil || owner.ID != former.ID {
 			o.Logger.Error("the former log directory is missing or was exchanged; its files count as lost",
 				"path", former.Path, "error", err)
-			return nil
+			return true, nil
 		}
 		lock, err := o.FS.Lock(o.FS.PathJoin(former.Path, lockFileName))
 		if err != nil {
-			return fmt.Errorf("lock the former log directory %s; unmount it if its files cannot be moved: %w",
+			return false, fmt.Errorf("lock the former log directory %s; unmount it if its files cannot be moved: %w",
 				former.Path, err)
 		}
 		defer lock.Close()
 	}
-	return o.MoveFiles(o.getDirectory(former), o.getDirectory(current))
+	return false, o.MoveFiles(o.getDirectory(former), o.getDirectory(current))
 }
 
 func (o *Options) getDirectory(bound binding) string {
@@ -177,19 +198,19 @@ func (o *Options) getDirectory(bound binding) string {
 	return bound.Path
 }
 
-func (o *Options) readBinding(path string) (bound binding, err error) {
+func (o *Options) readFile(path string) (bound reference, err error) {
 	file, err := o.FS.Open(path)
 	if err != nil {
-		return binding{}, err
+		return reference{}, err
 	}
 	defer file.Close()
 	if err := json.NewDecoder(file).Decode(&bound); err != nil {
-		return binding{}, fmt.Errorf("read %s: %w", path, err)
+		return reference{}, fmt.Errorf("read %s: %w", path, err)
 	}
 	return bound, nil
 }
 
-func (o *Options) writeBinding(path string, bound binding) error {
+func (o *Options) writeFile(path string, bound reference) error {
 	content, err := json.Marshal(bound)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"photostore/internal/base/fsync"
 	"photostore/internal/base/uncached"
+	"photostore/internal/cluster/model"
 	"photostore/internal/data/segment"
 )
 
@@ -57,6 +58,15 @@ func (l *Log) listFileNumbers() (numbers []segment.Number, _ error) {
 		}
 	}
 	return numbers, err
+}
+
+// HasFiles reports whether a directory, which need not exist, has a file of the upload log of disk.
+func HasFiles(fileSystem vfs.FS, directory string, disk model.DiskID) (bool, error) {
+	numbers, err := (&Log{options: Options{FS: fileSystem, Directory: directory, Disk: disk}}).listFileNumbers()
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return len(numbers) > 0, err
 }
 
 // addFile registers a file. The caller holds mutex.

@@ -44,6 +44,7 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	// MarkerName is a file of Directory that nothing replaces. If it is replaced, so was the directory.
+	// A log that takes no writes needs none.
 	MarkerName string
 	// SizeBytes bounds the files. A log of size zero takes no writes.
 	SizeBytes int64
