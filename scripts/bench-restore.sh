@@ -2,13 +2,14 @@
 # Times the upload of a checkpoint, and `photostore restore` after the loss of every metadata disk.
 # The index is bulk-loaded, so its objects have no bytes. The uploads after the checkpoint are real, and are replayed.
 #
-# Usage: scripts/bench-restore.sh [OBJECT_COUNT [UPLOAD_SECONDS]]
+# Usage: scripts/bench-restore.sh [OBJECT_COUNT [UPLOAD_SECONDS [MEMBER_COUNT]]]
 #
-# Each million objects needs about 1.3 GB of disk. bench-functions.sh lists the environment variables.
+# Each million objects needs 0.8 GB of disk, and 0.15 GB for each member.
+# bench-functions.sh lists the environment variables.
 set -euo pipefail
 source "$(dirname "$0")/bench-functions.sh"
-object_count=${1:-10000000} upload_seconds=${2:-10}
-members=(meta-1 meta-2 meta-3)
+object_count=${1:-10000000} upload_seconds=${2:-10} member_count=${3:-3}
+mapfile -t members < <(seq -f 'meta-%g' "$member_count")
 
 start_nodes() {
   local name
@@ -26,7 +27,7 @@ wait_until_recoverable() {
 measure_seconds_since() { jq -n "(now - $1) * 10 | round / 10"; }
 
 build_program ./test/metabench "$directory/metabench"
-start_cluster --data-nodes 3 --gateways 1 --partitions 65536
+start_cluster --meta-nodes "$member_count" --data-nodes 3 --gateways 1 --partitions 65536
 wait_until_recoverable
 # The data nodes would otherwise search for the bytes of the loaded objects.
 "$photostore" background pause >/dev/null
