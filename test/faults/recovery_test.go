@@ -100,6 +100,13 @@ func (r *recoveryRun) startTools(buckets ...string) {
 			"AWS_ACCESS_KEY_ID=" + layout.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + layout.SecretAccessKey,
 		},
 	}
+	r.t.Cleanup(func() {
+		for _, name := range []string{r.follower.name, r.mirror.name} {
+			if r.t.Failed() {
+				r.t.Logf("end of the log of the %s:\n%s", name, r.cluster.Dev.ReadLogTail(name, 25))
+			}
+		}
+	})
 	r.startTool(r.follower)
 	r.startTool(r.mirror)
 	r.cluster.WaitForMirror(harness.IsMirrorComplete)
