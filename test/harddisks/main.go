@@ -91,9 +91,14 @@ func superviseDisks(parsed options) error {
 }
 
 // evictPages ignores errors, because the store creates and removes files meanwhile.
+//
+// It leaves files of one page. No server evicts a page that it uses every second, and an eviction also writes it back.
 func evictPages(directory string) {
 	_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
+			return nil
+		}
+		if info, err := entry.Info(); err != nil || info.Size() <= 4096 {
 			return nil
 		}
 		if descriptor, err := unix.Open(path, unix.O_RDONLY, 0); err == nil {
