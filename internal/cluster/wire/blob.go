@@ -50,14 +50,19 @@ type PutBlobRequest struct {
 	// MayUseUploadLog lets the node acknowledge the blob from its SSD, which no other replica shares. It needs
 	// model.Format5.
 	MayUseUploadLog bool
+	// CommitDelay, unless zero, is the time after which no further write of this one's slot will come. It is rounded
+	// down to milliseconds, and must be below 256 ms. It needs model.Format5.
+	CommitDelay time.Duration
 }
 
 // putVersion2Marker replaces the bucket's length in a request with a descriptor. It exceeds the
 // size of any request, so a data node that does not know it refuses the request.
 const putVersion2Marker = 0xff02
 
-// These precede the other variable parts, in this order, if MayUseUploadLog and IsPreferredReader are set.
+// These precede the other variable parts, in this order, if CommitDelay, MayUseUploadLog and IsPreferredReader are
+// set. One byte follows the first.
 const (
+	commitDelayMarker     = "\xff\x05"
 	uploadLogMarker       = "\xff\x04"
 	preferredReaderMarker = "\xff\x03"
 )
@@ -65,6 +70,9 @@ const (
 // AppendBinary implements encoding.BinaryAppender.
 func (r *PutBlobRequest) AppendBinary(data []byte) ([]byte, error) {
 	data = appendBlobHeader(data, r.DiskID, r.ID, r.CRC)
+	if r.CommitDelay >= time.Millisecond {
+		data = append(append(data, commitDelayMarker...), byte(r.CommitDelay.Milliseconds()))
+	}
 	if r.MayUseUploadLog {
 		data = append(data, uploadLogMarker...)
 	}
@@ -86,6 +94,9 @@ func (r *PutBlobRequest) UnmarshalBinary(data []byte) error {
 	}
 	r.DiskID, r.ID, r.CRC = parseBlobHeader(data)
 	rest := data[blobHeaderSize:]
+	if delay, isFound := bytes.CutPrefix(rest, []byte(commitDelayMarker)); isFound && len(delay) > 0 && delay[0] > 0 {
+		r.CommitDelay, rest = time.Duration(delay[0])*time.Millisecond, delay[1:]
+	}
 	rest, r.MayUseUploadLog = bytes.CutPrefix(rest, []byte(uploadLogMarker))
 	rest, r.IsPreferredReader = bytes.CutPrefix(rest, []byte(preferredReaderMarker))
 	if len(rest) < 2 {
@@ -110,17 +121,26 @@ func (r *PutBlobRequest) UnmarshalBinary(data []byte) error {
 // PutBlobResponse acknowledges a durable blob.
 type PutBlobResponse struct {
 	Ack model.Ack
+	// NeedsWriteSlots asks for writes with a PutBlobRequest.CommitDelay. It needs model.Format5.
+	NeedsWriteSlots bool
 }
+
+// writeSlotsMarker follows the acknowledgement if NeedsWriteSlots is set.
+const writeSlotsMarker = 1
 
 // AppendBinary implements encoding.BinaryAppender.
 func (r *PutBlobResponse) AppendBinary(data []byte) ([]byte, error) {
 	data = binary.BigEndian.AppendUint32(data, uint32(r.Ack.Node))
-	return binary.BigEndian.AppendUint32(data, uint32(r.Ack.Incarnation)), nil
+	data = binary.BigEndian.AppendUint32(data, uint32(r.Ack.Incarnation))
+	if r.NeedsWriteSlots {
+		data = append(data, writeSlotsMarker)
+	}
+	return data, nil
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (r *PutBlobResponse) UnmarshalBinary(data []byte) error {
-	if len(data) != 8 {
+	if r.NeedsWriteSlots = len(data) == 9 && data[8] == writeSlotsMarker; len(data) != 8 && !r.NeedsWriteSlots {
 		return describeSizeError(r, data)
 	}
 	r.Ack.Node = model.NodeID(binary.BigEndian.Uint32(data))

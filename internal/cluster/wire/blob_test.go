@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,10 +22,12 @@ func TestBlobMessagesSurviveEncoding(t *testing.T) {
 		}: &PutBlobRequest{},
 		&PutBlobRequest{
 			DiskID: 1, Bucket: "photos", Key: "a", Descriptor: []byte{0, 1}, MayUseUploadLog: true,
+			CommitDelay: 108 * time.Millisecond,
 		}: &PutBlobRequest{},
 		&PutBlobResponse{
 			Ack: model.Ack{Node: 1, Incarnation: 2},
 		}: &PutBlobResponse{},
+		&PutBlobResponse{NeedsWriteSlots: true}: &PutBlobResponse{},
 		&GetBlobRequest{
 			DiskID: 1, ID: model.BlobID{2, 15: 3}, CRC: 4, Offset: 5, Length: 6,
 		}: &GetBlobRequest{},

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/rpc"
@@ -24,6 +26,8 @@ type AppendFrameRequest struct {
 	Frame recoverylog.Frame  `cbor:"2,keyasint"`
 	// Key is the one that seals the frame. A node that lacks it stores it first (invariant I11).
 	Key *model.DataKey `cbor:"520,keyasint,omitempty"`
+	// MaxQueueTime, unless zero, makes the node answer CodeOverloaded if the frame would wait longer for the disk.
+	MaxQueueTime time.Duration `cbor:"760,keyasint,omitempty"`
 }
 
 // SealTailRequest addresses whichever file the node has.
@@ -43,6 +47,8 @@ type TailState struct {
 	// UncoveredShare is the share of the file's greatest size that the frames after the newest segment take. It is 1
 	// if such a frame was overwritten, and otherwise less.
 	UncoveredShare float64 `cbor:"520,keyasint,omitempty"`
+	// HasBusyDisk, in the answer to MethodAppendFrame, means that the file shares a hard disk with many reads.
+	HasBusyDisk bool `cbor:"760,keyasint,omitempty"`
 }
 
 // ReadTailRequest selects the frames that end after AfterIndex.

@@ -32,6 +32,8 @@ type WriteOptions struct {
 	Caller   diskqueue.Caller
 	// Age is how long the client has waited before this call, as for a hedge. It shortens the commit's delay.
 	Age time.Duration
+	// SlotEnd, unless zero, is when the last of the writes that should share this one's commit will have arrived.
+	SlotEnd time.Time
 }
 
 func (o *WriteOptions) isAbandoned(now time.Time) bool {
@@ -128,7 +130,9 @@ type commitQueue struct {
 	// clientsQueuedAt is when the oldest write of clients began.
 	clientsQueuedAt  time.Time
 	clientBatchCount int
-	closed           bool
+	// slotEnd is the earliest SlotEnd among clients, or zero.
+	slotEnd time.Time
+	closed  bool
 }
 
 func (q *commitQueue) push(request writeRequest) error {
@@ -154,6 +158,10 @@ func (q *commitQueue) push(request writeRequest) error {
 			q.flushDeferredLocked()
 		}
 		return nil
+	}
+	if end := request.SlotEnd; !request.IsBackground &&
+		(len(list.requests) == 0 || q.slotEnd.IsZero() || (!end.IsZero() && end.Before(q.slotEnd))) {
+		q.slotEnd = end
 	}
 	list.addRequest(&request)
 	q.disk.SetQueuedWriteBytes(int64(q.clients.bytes))
@@ -259,7 +267,7 @@ func (q *commitQueue) getBacklog() (_ diskqueue.CommitBacklog, requestCount int)
 	defer q.mutex.Unlock()
 	return diskqueue.CommitBacklog{
 		ClientBytes: int64(q.clients.bytes), BackgroundBytes: int64(q.background.bytes),
-		ClientWaitTime: time.Since(q.clientsQueuedAt),
+		ClientWaitTime: time.Since(q.clientsQueuedAt), HasSlot: !q.slotEnd.IsZero(), SlotTime: time.Until(q.slotEnd),
 	}, len(q.clients.requests) + len(q.background.requests) + len(q.logged.requests)
 }
 

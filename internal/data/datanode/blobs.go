@@ -29,7 +29,7 @@ func (n *node) handlePut(
 		n.memory.writes.Release(reservedBytes)
 		var response *wire.PutBlobResponse
 		if err == nil {
-			response = &wire.PutBlobResponse{Ack: n.membership.GetAck()}
+			response = &wire.PutBlobResponse{Ack: n.membership.GetAck(), NeedsWriteSlots: n.needsWriteSlots()}
 		}
 		responder.Respond(response, nil, err)
 		n.metrics.writes.record(time.Since(receivedAt), payload.Len(), err)
@@ -61,6 +61,9 @@ func (n *node) handlePut(
 	if !options.Deadline.IsZero() {
 		options.Age = max(wire.PutBlobTimeout-options.Deadline.Sub(receivedAt), 0)
 	}
+	if request.CommitDelay > 0 {
+		options.SlotEnd = receivedAt.Add(request.CommitDelay)
+	}
 	if n.keys.hasKeyFor(blob.Descriptor) {
 		n.storeBlob(blob, options, respond)
 		return
@@ -72,6 +75,12 @@ func (n *node) handlePut(
 		}
 		n.storeBlob(blob, options, respond)
 	})
+}
+
+// needsWriteSlots is false beside an SSD, which takes either the reads or the commits off the disk.
+func (n *node) needsWriteSlots() bool {
+	return n.queue.IsSeekBound() && n.flash == nil && !n.tail.hasLogDirectory &&
+		n.meta.GetState().Format >= model.Format5
 }
 
 // reserveWrite takes a write's memory from the budget, and returns its size.

@@ -20,6 +20,7 @@ import (
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/logdir"
 	"photostore/internal/data/logtail"
 )
@@ -135,6 +136,9 @@ func (s *tailServer) restoreWitness() {
 func (s *tailServer) registerHandlers(server *rpc.Server) {
 	wire.MethodAppendFrame.Handle(server,
 		func(ctx context.Context, request *wire.AppendFrameRequest) (*wire.TailState, error) {
+			if limit := request.MaxQueueTime; limit > 0 && !s.hasLogDirectory && s.node.queue.GetQueueTime() > limit {
+				return nil, diskqueue.ErrRedirected
+			}
 			return callTail(ctx, s, request.Frame.Header.Cluster, request, s.appendFrame)
 		})
 	wire.MethodSealTail.Handle(server,
@@ -177,6 +181,7 @@ func (s *tailServer) appendFrame(request *wire.AppendFrameRequest) (*wire.TailSt
 	state, err := s.file.Append(request)
 	if err == nil && state.PromisedEpoch == request.Frame.Header.Epoch {
 		s.hasNewFrame.Store(true)
+		state.HasBusyDisk = !s.hasLogDirectory && s.node.queue.IsSeekBound()
 	}
 	return state, err
 }

@@ -39,6 +39,9 @@ type CommitBacklog struct {
 	ClientBytes, BackgroundBytes int64
 	// ClientWaitTime is the age of the oldest client write, and IdleTime the time since the last commit began.
 	ClientWaitTime, IdleTime time.Duration
+	// HasSlot means that the gateways send further writes for SlotTime, and then none for a while.
+	HasSlot  bool
+	SlotTime time.Duration
 }
 
 // CommitPlan is the decision on the next commit.
@@ -75,6 +78,9 @@ func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitP
 	if backlog.ClientBytes > 0 {
 		cost := s.EstimateCost(Write, backlog.ClientBytes) + s.EstimateCost(Sync, 0)
 		plan.Delay = min(plan.Delay, commitLatencyGoal-cost-backlog.ClientWaitTime)
+		if backlog.HasSlot {
+			plan.Delay = min(backlog.SlotTime, commitLatencyGoal-backlog.ClientWaitTime)
+		}
 		plan.MaxBackgroundBytes = min(pieceBytes/2, 2*pieceBytes-backlog.ClientBytes)
 	}
 	switch readTime := s.waiting[ClientRead].cost; {
@@ -88,6 +94,13 @@ func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitP
 	}
 	s.isCommitDelayed = plan.Delay > 0
 	return plan
+}
+
+// isSeekBound reports whether commits are so slow, and other work so frequent, that fewer commits are worth a wait.
+func (s *Scheduler) isSeekBound() bool {
+	const minFixedCost, minOtherShare = 10 * time.Millisecond, 0.25
+	return s.load.shares.GetTotal()-s.load.shares[Commit] >= minOtherShare &&
+		s.EstimateCost(Write, 0)+s.EstimateCost(Sync, 0) >= minFixedCost
 }
 
 // EstimateCommitTime returns the duration of a commit that shares the disk with a backlog of reads.

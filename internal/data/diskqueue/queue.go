@@ -16,6 +16,7 @@ type Queue struct {
 	// These are copies of the scheduler's state, which every response reads.
 	activeUntil, waitingCost atomic.Int64
 	isMissHarmful            atomic.Bool
+	isSeekBound              atomic.Bool
 	// queuedWriteBytes is copied to the scheduler whenever that is locked.
 	queuedWriteBytes atomic.Int64
 
@@ -38,6 +39,7 @@ func (q *Queue) unlockScheduler() {
 	q.activeUntil.Store(int64(current.activeUntil))
 	q.waitingCost.Store(int64(current.waitingCost))
 	q.isMissHarmful.Store(q.scheduler.isMissHarmful())
+	q.isSeekBound.Store(q.scheduler.isSeekBound())
 	q.mutex.Unlock()
 }
 
@@ -61,6 +63,9 @@ func (q *Queue) SetQueuedWriteBytes(bytes int64) {
 func (q *Queue) IsMissHarmless() bool {
 	return q == nil || !q.isMissHarmful.Load()
 }
+
+// IsSeekBound is Scheduler.isSeekBound. It takes no lock.
+func (q *Queue) IsSeekBound() bool { return q.isSeekBound.Load() }
 
 // EstimateReadTime returns the disk time of one read.
 func (q *Queue) EstimateReadTime(bytes int64) time.Duration {

@@ -346,3 +346,27 @@ func TestBacklogOfWritesRefusesNoRead(t *testing.T) {
 	f.startEndlessJob(Commit)
 	require.Zero(t, f.offerReads(0.3*readCapacity, 10*time.Second).refusedCount)
 }
+
+func TestOnlyAHardDiskWithManyReadsIsSeekBound(t *testing.T) {
+	isSeekBound := func(profile diskmodel.Profile, readsPerSecond float64) bool {
+		f := newModelFixture(profile)
+		for range 20 {
+			f.submitOperation(Operation{Class: Commit, Kind: Write}, func(error) {})
+			f.submitOperation(Operation{Class: Commit, Kind: Sync}, func(error) {})
+			f.offerReads(readsPerSecond, 200*time.Millisecond)
+		}
+		return f.isSeekBound()
+	}
+	require.True(t, isSeekBound(diskmodel.Simple, 60))
+	require.False(t, isSeekBound(diskmodel.Simple, 10))
+	require.False(t, isSeekBound(solidStateProfile, 3000))
+}
+
+func TestCommitWaitsForTheEndOfItsSlot(t *testing.T) {
+	f := newModelFixture(diskmodel.Simple)
+	backlog := CommitBacklog{ClientBytes: photoBytes, IdleTime: time.Hour}
+	backlog.HasSlot, backlog.SlotTime = true, 70*time.Millisecond
+	require.Equal(t, backlog.SlotTime, f.PlanCommit(f.now, backlog).Delay)
+	backlog.ClientWaitTime = commitLatencyGoal
+	require.Zero(t, f.PlanCommit(f.now, backlog).Delay, "a write from before the slot has waited long enough")
+}

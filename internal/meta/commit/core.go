@@ -65,8 +65,10 @@ type Config struct {
 	// Network may call Done on any goroutine, and before it returns.
 	Network   Network
 	ReadClock func() time.Time
-	Random    *rand.Rand
-	Logger    *slog.Logger
+	// ScheduleTick, unless nil, causes a further call of Tick after delay. It does not block.
+	ScheduleTick func(delay time.Duration)
+	Random       *rand.Rand
+	Logger       *slog.Logger
 	// StampBatch returns what to propose in term for the batch of a wire.CommitRequest, or the reason for a refusal.
 	StampBatch func(term uint64, batch []byte, clientTime int64) ([]byte, error)
 }

@@ -34,6 +34,9 @@ type frameWriter struct {
 	needsFrame bool
 	// dueAt is zero, or when the next frame starts although nobody waits for it.
 	dueAt time.Time
+	// hasBusyDisks is from the last answer to a frame. gatherUntil is zero unless the next frame is due.
+	hasBusyDisks bool
+	gatherUntil  time.Time
 	// acknowledged holds the end of the newest frame that each node has synced for this writer.
 	acknowledged map[recoverylog.TailID]uint64
 }
@@ -63,7 +66,10 @@ func (l *leadership) startFrame() {
 			return
 		}
 	}
-	w.dueAt = time.Time{}
+	if w.isGathering(c) {
+		return
+	}
+	w.dueAt, w.gatherUntil = time.Time{}, time.Time{}
 	logNodes := c.getLogNodes()
 	if len(logNodes.Current.Nodes) == 0 || model.LogIndex(w.stored.Index) < logNodes.GetEarliestIndex() {
 		return // advance drops the epoch.
@@ -74,9 +80,10 @@ func (l *leadership) startFrame() {
 	}
 	frame.Header.Stored = l.progress.Stored
 	header := frame.Header
-	sendFrame := newFrameSender(c.startCall, frame, key, func() { l.handleRefusal(w) })
+	network := w.limitQueueTimes(c.startCall, l.sender)
+	sendFrame := newFrameSender(network, frame, key, func() { l.handleRefusal(w) })
 	l.sender.startDelivery(&delivery{
-		nodes: header.Nodes,
+		nodes: header.Nodes, hasBusyDisks: w.hasBusyDisks,
 		isLost: func(node recoverylog.Node) bool {
 			logNodes := c.getLogNodes()
 			sets := w.listRemainingSets(logNodes, w.cursor.Index)

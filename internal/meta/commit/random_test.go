@@ -14,7 +14,8 @@ import (
 	"photostore/internal/cluster/recoverylog"
 )
 
-var scheduleCount = flag.Int("schedules", 300, "the number of seeds in TestRandomSchedulesKeepEveryShownEntry")
+var scheduleCount = flag.Int("schedules", 300,
+	"the number of seeds in TestRandomSchedulesKeepEveryShownEntry, which adds a third with busy disks")
 
 const (
 	stepCount = 4000
@@ -40,7 +41,7 @@ func drawElement[Element any](w *world, elements []Element) Element {
 // Stale groups, rolled-back groups and restores run at once, while messages are lost, delayed and reordered, and the
 // log nodes fail and change. Afterwards a restore must rebuild all that was shown from the frames, and serve.
 func TestRandomSchedulesKeepEveryShownEntry(t *testing.T) {
-	for seed := range *scheduleCount {
+	for seed := range *scheduleCount * 4 / 3 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, uint64(seed), 3*(1+seed%4))
@@ -57,6 +58,11 @@ func TestRandomSchedulesKeepEveryShownEntry(t *testing.T) {
 				electionRate: w.random.Float64() / 8, disasterRate: w.random.Float64() / 20,
 			}
 			for range stepCount {
+				if seed >= *scheduleCount {
+					tail := drawElement(w, w.tails)
+					tail.hasBusyDisk = s.drawChance(0.8)
+					tail.queueTime = time.Duration(w.random.IntN(40)) * time.Millisecond
+				}
 				s.takeStep()
 			}
 			if !s.mayLackFrames {
@@ -140,7 +146,7 @@ func (s *schedule) requireRecovery() {
 	s.calls = nil
 	entries := map[model.EntryID]string{}
 	for _, t := range s.tails {
-		t.isDown = false
+		t.isDown, t.hasBusyDisk = false, false
 		for _, frame := range t.frames {
 			if frame.Header.Previous != frame.Header.Last {
 				opened, err := frame.Entries.Open(&testKey)

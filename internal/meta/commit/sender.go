@@ -2,6 +2,7 @@ package commit
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -67,10 +68,13 @@ type delivery struct {
 	isLost func(recoverylog.Node) bool
 	// complete is told whether a write quorum has the request without them.
 	complete func(isStored bool)
+	// hasBusyDisks replaces the spare node by refusals (busy_disks.go).
+	hasBusyDisks bool
 
-	states     map[recoverylog.TailID]callState
-	hedgeAt    time.Time
-	hedgeCount int
+	states        map[recoverylog.TailID]callState
+	refusalCounts map[recoverylog.TailID]int
+	hedgeAt       time.Time
+	hedgeCount    int
 }
 
 type callState int
@@ -121,9 +125,13 @@ func (s *sender) assessQuorum(set recoverylog.NodeSet, needsAnswers bool) (probl
 }
 
 func (s *sender) startDelivery(started *delivery) {
-	started.states = map[recoverylog.TailID]callState{}
+	started.states, started.refusalCounts = map[recoverylog.TailID]callState{}, map[recoverylog.TailID]int{}
 	s.current = started
-	s.extendDelivery(1)
+	spareCount := 1
+	if started.hasBusyDisks {
+		spareCount = 0
+	}
+	s.extendDelivery(spareCount)
 	var latency time.Duration
 	for _, node := range started.nodes.Nodes {
 		if started.states[node.Tail] == callPending {
@@ -187,7 +195,8 @@ func (s *sender) extendDelivery(extraCount int) {
 	}
 }
 
-// chooseNode prefers a node that works, then an idle one, then a domain with few calls, and then a fast node.
+// chooseNode prefers a node that works, then an idle one, then one with few refusals, then a domain with few calls,
+// and then a fast node.
 func (s *sender) chooseNode(isExpected func(recoverylog.Node) bool) (chosen recoverylog.Node, isFound bool) {
 	d, now := s.current, s.readClock()
 	countsByDomain := map[int]int{}
@@ -196,7 +205,7 @@ func (s *sender) chooseNode(isExpected func(recoverylog.Node) bool) (chosen reco
 			countsByDomain[node.Domain]++
 		}
 	}
-	var bestRank [4]float64
+	var bestRank [5]float64
 	for _, node := range d.nodes.Nodes {
 		peer := s.getPeer(node)
 		isBackingOff := peer.failure != nil && (peer.pendingCount > 0 || now.Sub(peer.endedAt) < retryDelay)
@@ -204,7 +213,10 @@ func (s *sender) chooseNode(isExpected func(recoverylog.Node) bool) (chosen reco
 			continue
 		}
 		latency := float64(peer.latency+time.Millisecond) * (1 + (latencySpread-1)*s.random.Float64())
-		rank := [4]float64{0, float64(peer.pendingCount), float64(countsByDomain[node.Domain]), latency}
+		rank := [5]float64{
+			0, float64(peer.pendingCount), float64(d.refusalCounts[node.Tail]), float64(countsByDomain[node.Domain]),
+			latency,
+		}
 		if peer.failure != nil {
 			rank[0] = 1
 		}
@@ -235,7 +247,8 @@ func (s *sender) callNode(node recoverylog.Node, send sendFunc, done func(error)
 	send(node, addresses[failureCount%len(addresses)], func(err error) {
 		peer.pendingCount--
 		peer.endedAt, peer.silentSince = s.readClock(), s.readClock()
-		if peer.failure = err; err != nil {
+		if peer.failure = nil; err != nil && !errors.Is(err, errQueueTooLong) {
+			peer.failure = err
 			peer.failureCount = failureCount + 1
 		}
 		done(err)

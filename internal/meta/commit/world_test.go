@@ -64,6 +64,8 @@ type tail struct {
 	newest   *recoverylog.FrameHeader
 	// isDown fails the calls, and isFrozen holds them back.
 	isDown, isFrozen bool
+	hasBusyDisk      bool
+	queueTime        time.Duration
 }
 
 type group struct {
@@ -371,6 +373,8 @@ func (t *tail) serveCall(request any) (any, error) {
 	case *wire.AppendFrameRequest:
 		if header := request.Frame.Header; request.Tail != t.node.Tail {
 			return nil, errOtherTail
+		} else if request.MaxQueueTime > 0 && t.queueTime > request.MaxQueueTime {
+			return nil, model.Errorf(model.CodeOverloaded, "the queue is long")
 		} else if header.Epoch >= t.promised {
 			t.promised, t.frames = header.Epoch, append(slices.Clip(t.frames), request.Frame)
 			if t.newest == nil || header.Compare(t.newest) >= 0 {
@@ -378,7 +382,9 @@ func (t *tail) serveCall(request any) (any, error) {
 			}
 		}
 	}
-	return &wire.TailState{Tail: t.node.Tail, PromisedEpoch: t.promised, Newest: t.newest}, nil
+	return &wire.TailState{
+		Tail: t.node.Tail, PromisedEpoch: t.promised, Newest: t.newest, HasBusyDisk: t.hasBusyDisk,
+	}, nil
 }
 
 // run delivers every call to a node that is not frozen, and ticks the members of the groups, for duration.

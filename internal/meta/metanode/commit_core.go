@@ -29,6 +29,7 @@ func (n *node) startCommitCore(address string, transport *rpc.Client) (stop func
 		Address: address, Member: n.group, Storage: n.group.GetStorage(), Index: n.index,
 		Network: logclient.NewNetwork(ctx, transport), ReadClock: time.Now, StampBatch: n.stampBatch,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
+		ScheduleTick: func(delay time.Duration) { time.AfterFunc(delay, n.commits.Tick) },
 	})
 	go wait.Repeat(ctx, commit.TickInterval, n.commits.Tick)
 
