@@ -10,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/ops/indexread"
 )
 
 // StartBackupFollower runs backup --follow with further arguments, at most until the test ends.
@@ -27,7 +29,8 @@ func (c *Cluster) WaitUntilArchived(directory string) {
 	var expected model.Witness
 	client := c.ConnectMetadata()
 	WaitUntil(c.t, func() error {
-		state, err := client.RefreshState(c.t.Context())
+		// This query waits until its whole view is stored. The bare state of a restarted member names an early entry.
+		_, state, err := indexread.RunQuery(c.t.Context(), client, indexquery.Query{LastID: true})
 		expected = state.Witness
 		return err
 	})

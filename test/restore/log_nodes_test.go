@@ -148,6 +148,9 @@ func TestRestoreRefusesLogNodesThatTheLogHasLeft(t *testing.T) {
 	former, later := []string{"data-1", "data-2", "data-3"}, []string{"data-4", "data-5", "data-6"}
 	c.Kill(later...)
 	c.waitForLogNodes(former)
+	// The first checkpoint may be only on the later nodes, and the restore would then stop at that gap.
+	c.replaceCheckpoint()
+	c.replaceCheckpoint()
 	c.Kill(former...)
 	c.Start(later...)
 	c.waitForLogNodes(later)
