@@ -54,6 +54,9 @@ The command that names the first set carries an epoch above the promises that th
 inherited one, since every search seals above it. Drawing it in the leader's memory would not do: a leader that was cut off could draw it after a rival's seal.
 If a node reports a frame of the same lineage, the group was rolled back to before its first set, and it searches as before.
 
+Two of 5,000 seeds then stopped on the frame that ends at the earliest listed set. The search awaited that frame's nodes, which were lost and no longer
+listed, once after a confirmation and once in a running group. The index proves that entry to be stored, so the frame is now obsolete like all before it.
+
 A wrong guess: a frame that skips an intermediate set was planted as a bug, and 2,000 seeds found no loss by it. Forgetting the unstored set is caught.
 
 ## Retirement

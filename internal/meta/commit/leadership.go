@@ -173,10 +173,6 @@ func (l *leadership) beginEpoch(epoch recoverylog.Epoch, logNodes *indexcmd.LogN
 
 func (c *Core) newSearch(logNodes *indexcmd.LogNodes) *Search {
 	state, changes := c.config.Index.GetState(), logNodes.ListChanges()
-	obsoleteIndex := changes[0].Index - 1
-	if logNodes.IsAbandoned(changes[0].Index) {
-		obsoleteIndex++ // The frame that ends there went to a still earlier set, which must not be awaited either.
-	}
 	config := SearchConfig{
 		Cluster: state.Cluster, Network: c.startCall, ReadClock: c.config.ReadClock, Random: c.config.Random,
 		ListAddresses: c.listDataAddresses, ListKeys: c.config.Index.ListDataKeys, IsLost: c.isLost,
@@ -189,9 +185,10 @@ func (c *Core) newSearch(logNodes *indexcmd.LogNodes) *Search {
 			}
 			return sets
 		},
+		// That includes the frame of the earliest change. Its nodes are not listed any more, and may be lost.
 		IsObsolete: func(header *recoverylog.FrameHeader) bool {
 			return header.Lineage < state.Lineage ||
-				(header.Lineage == state.Lineage && c.holdsEntry(header.Last, obsoleteIndex))
+				(header.Lineage == state.Lineage && c.holdsEntry(header.Last, changes[0].Index))
 		},
 	}
 	for _, change := range changes {
