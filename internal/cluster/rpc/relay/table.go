@@ -25,6 +25,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"photostore/internal/base/wait"
 )
 
@@ -36,6 +38,9 @@ const (
 	// directPingLead is how long the direct ping is awaited before relays are asked, and again
 	// after one has answered. It keeps a peer that is slow or has just resumed on its direct route.
 	directPingLead = 75 * time.Millisecond
+	// maxSearchCount bounds the peers for which a first route is sought at once. A search costs up to two handshakes
+	// for each candidate, so unbounded searches would make late peers later still.
+	maxSearchCount = 8
 )
 
 // Transport is the client whose routes a Table holds.
@@ -58,7 +63,8 @@ type Table struct {
 	// listFallbackRelays is nil if the client has none.
 	listFallbackRelays func(address string) []string
 	// relays maps a peer's address to its relay's. It is replaced under mutex, never modified.
-	relays atomic.Pointer[map[string]string]
+	relays      atomic.Pointer[map[string]string]
+	searchSlots *semaphore.Weighted
 
 	mutex sync.Mutex
 	// checkedAddresses holds the peers whose check is in progress. Each channel is closed at its first result.
@@ -67,7 +73,10 @@ type Table struct {
 
 // NewTable returns a table in which every route is direct.
 func NewTable(transport Transport) *Table {
-	return &Table{transport: transport, checkedAddresses: map[string]chan struct{}{}}
+	return &Table{
+		transport: transport, searchSlots: semaphore.NewWeighted(maxSearchCount),
+		checkedAddresses: map[string]chan struct{}{},
+	}
 }
 
 // UseRelays enables CheckRoute. listRelays returns a few nodes that serve as relays and may reach
@@ -150,7 +159,12 @@ func (t *Table) WaitForRoute(ctx context.Context, address string) {
 func (t *Table) followRoute(ctx context.Context, address string, reportResult func()) {
 	// Most late peers are only busy. A ping would cost each of them a handshake for each caller.
 	receivedBytes := t.transport.CountReceivedBytes(address)
-	if wait.Sleep(ctx, directPingLead) != nil || t.transport.CountReceivedBytes(address) != receivedBytes {
+	if wait.Sleep(ctx, directPingLead) != nil || t.searchSlots.Acquire(ctx, 1) != nil {
+		return
+	}
+	releaseSlot := sync.OnceFunc(func() { t.searchSlots.Release(1) })
+	defer releaseSlot()
+	if t.transport.CountReceivedBytes(address) != receivedBytes {
 		return
 	}
 	for relay := ""; ; {
@@ -171,6 +185,7 @@ func (t *Table) followRoute(ctx context.Context, address string, reportResult fu
 		if relay != "" {
 			t.transport.CloseDirectConnections(address)
 		}
+		releaseSlot()
 		reportResult()
 		if wait.Sleep(ctx, routeCheckInterval) != nil || relay == "" {
 			return

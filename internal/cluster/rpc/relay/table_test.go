@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -43,5 +44,22 @@ func TestFallbackRelayIsUsedOnlyWhileNoOtherReachesThePeer(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			require.Equal(t, routes[0], table.GetRelay("peer"))
 		}
+	})
+}
+
+func TestSearchesForManySilentPeersRunAFewAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &fakeTransport{t: t}
+		transport.routes.Store(&[]string{})
+		table := NewTable(transport)
+		var searchCount atomic.Int32
+		table.UseRelays(func(string) []string { searchCount.Add(1); return nil })
+		for index := range 100 {
+			table.CheckRoute(strconv.Itoa(index))
+		}
+		time.Sleep(routeCheckTimeout)
+		require.EqualValues(t, maxSearchCount, searchCount.Load())
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 100, searchCount.Load())
 	})
 }
