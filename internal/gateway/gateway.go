@@ -88,6 +88,10 @@ func Run(ctx context.Context, config Config) error {
 		Name: config.Name, Address: cmp.Or(config.ListenAddress, config.TLSListenAddress), Release: model.Release,
 		Zone: config.Zone,
 	}
+	blobs.WatchDomains(heartbeatCtx, func(ctx context.Context, node model.NodeID) {
+		// The report is repeated. A leader of 0.4.0 refuses it, and notices the failure by itself.
+		_, _ = metaclient.CallLeader(ctx, metadata, wire.MethodReportSilentDomain, &wire.SilentDomainReport{Node: node})
+	})
 	heartbeats.Go(func() { blobs.KeepConnections(heartbeatCtx) })
 	heartbeats.Go(func() {
 		var window trafficWindow

@@ -7,7 +7,7 @@ import (
 )
 
 // Every partition has an owner in the lost rack, so the PUT waits until the leader has assigned substitutes.
-// docs/gateways.md states this delay.
+// docs/zones.md states this delay.
 func TestWriteSucceedsDirectlyAfterTheLossOfOneOfThreeRacks(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, GatewayCount: 1, RackCount: 3})

@@ -27,6 +27,7 @@ func (w WriteWeights) GetWeight(node model.NodeID) float64 {
 // PartitionSampler draws the partitions of new blobs from ListWritablePartitions. It is immutable.
 type PartitionSampler struct {
 	placementMap *Map
+	weights      WriteWeights
 	partitions   []model.PartitionID
 	// cumulativeWeights[i] is the weight of partitions[:i+1]. It is nil for a uniform draw.
 	cumulativeWeights []int
@@ -47,7 +48,27 @@ func (m *Map) NewPartitionSampler(weights WriteWeights) *PartitionSampler {
 		total += int(weight)
 		cumulativeWeights[index] = total
 	}
-	return &PartitionSampler{placementMap: m, partitions: partitions, cumulativeWeights: cumulativeWeights}
+	return &PartitionSampler{
+		placementMap: m, weights: weights, partitions: partitions, cumulativeWeights: cumulativeWeights,
+	}
+}
+
+// Follow returns the sampler for next, with the same weights. It scans the map only if owners or their ranks may differ,
+// and not for the thousands of confirmations that follow the return of a zone.
+func (s *PartitionSampler) Follow(next *Map) *PartitionSampler {
+	previous := s.placementMap
+	hasSameRank := func(a, b *Node) bool { return a == b || (a.Health == b.Health && a.State == b.State) }
+	hasSameOwners := func(a, b *Partition) bool {
+		return a == b || slices.EqualFunc(a.Owners, b.Owners, func(a, b Owner) bool { return a.Node == b.Node })
+	}
+	isEqual := func(a, b *chunk) bool { return a == b || slices.EqualFunc(a.partitions, b.partitions, hasSameOwners) }
+	if !slices.EqualFunc(previous.nodes, next.nodes, hasSameRank) ||
+		!slices.EqualFunc(previous.chunks, next.chunks, isEqual) {
+		return next.NewPartitionSampler(s.weights)
+	}
+	followed := *s
+	followed.placementMap = next
+	return &followed
 }
 
 // GetMap returns the map from which the sampler draws.

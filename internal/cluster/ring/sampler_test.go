@@ -26,3 +26,20 @@ func TestSamplerFollowsTheBoundedWeightsOfTheOwners(t *testing.T) {
 	}
 	require.InDeltaSlice(t, []float64{2.5 / 4, 0.5 / 4, 1.0 / 4, 0}, shares, 0.01)
 }
+
+func TestFollowedSamplerSeesChangesOfHealthAndOwners(t *testing.T) {
+	placementMap := ringtest.NewMap(t, 2, 1, ringtest.NewRegistrations(1, 2))
+	placementMap = ringtest.ApplyMovesToEmpty(t, placementMap,
+		ringtest.NewMove(placementMap, 0, 1), ringtest.NewMove(placementMap, 1, 2))
+	sampler := placementMap.NewPartitionSampler(nil)
+	drawFirstAfter := func(change ring.Change) *ring.Partition {
+		sampler = sampler.Follow(ringtest.ApplyChange(t, sampler.GetMap(), change))
+		return sampler.Draw(func(int) int { return 0 })
+	}
+	down := ring.HealthChange{Node: 1, Incarnation: 1, Health: ring.Health{IsDown: true}}
+	require.EqualValues(t, 1, drawFirstAfter(ring.Change{Health: []ring.HealthChange{down}}).ID)
+	require.Zero(t, drawFirstAfter(ring.Change{Moves: []ring.Move{ringtest.NewMove(sampler.GetMap(), 0, 2)}}).ID)
+	confirmations := []ring.Confirmation{{Partition: 0, Epoch: sampler.GetMap().GetEpoch()}}
+	drawn := drawFirstAfter(ring.Change{Confirm: &ring.Confirm{Node: 2, Incarnation: 1, Partitions: confirmations}})
+	require.EqualValues(t, 1, drawn.Owners[0].Confirmed)
+}

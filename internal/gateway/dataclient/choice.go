@@ -45,6 +45,7 @@ type NodeSelector struct {
 	zone *ring.LocalZone
 	// A node can be healthy for reads and not for writes, so each has its own tracker.
 	reads, writes *healthTracker
+	domains       *domainTracker
 	// fastestAckLatency is the usual time until the first owner has acknowledged a write.
 	fastestAckLatency average.Latency
 	// redirectLatency is the round trip of a call that a data node refuses at once.
@@ -82,15 +83,15 @@ func NewNodeSelector(
 	failures := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "photostore_gateway_blob_call_failures_total", Help: "Calls to data nodes that failed.",
 	}, []string{"operation"})
-	disks := new(sync.Map)
+	disks, domains := new(sync.Map), new(domainTracker)
 	newTracker := func(operation string) *healthTracker {
 		return &healthTracker{
-			checkRoute: checkRoute, disks: disks,
+			checkRoute: checkRoute, disks: disks, domains: domains,
 			hedges: hedges.WithLabelValues(operation), failures: failures.WithLabelValues(operation),
 		}
 	}
 	return &NodeSelector{
-		random: random, reads: newTracker("read"), writes: newTracker("write"),
+		random: random, reads: newTracker("read"), writes: newTracker("write"), domains: domains,
 		redirects: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "photostore_gateway_blob_redirects_total",
 			Help: "Blob reads that a data node declined because another disk might have a shorter queue.",
@@ -135,7 +136,7 @@ func (s *NodeSelector) measureWriteLoad(now time.Duration, partition *ring.Parti
 }
 
 // drawPartition draws a writable partition with the lowest sum of penalties that it can find, and no owner
-// in excluded. It tries that of the current run first, and returns nil if there is none.
+// in excluded or in a suspect domain. It tries that of the current run first, and returns nil if there is none.
 func (s *NodeSelector) drawPartition(
 	now time.Duration, placementMap *ring.Map, excluded []model.NodeID,
 ) (chosen *ring.Partition, penalty int) {
@@ -150,7 +151,8 @@ func (s *NodeSelector) drawPartition(
 		}
 		candidatePenalty, isExcluded := 0, false
 		for _, owner := range candidate.Owners {
-			isExcluded = isExcluded || slices.Contains(excluded, owner.Node)
+			isExcluded = isExcluded || slices.Contains(excluded, owner.Node) ||
+				s.domains.isSuspect(placementMap, owner.Node)
 			candidatePenalty += s.computePenalty(now, s.writes.getHealth(owner.Node))
 		}
 		if !isExcluded && (chosen == nil || candidatePenalty < penalty) {

@@ -62,6 +62,8 @@ type Client struct {
 	// origin is the zero of getTime.
 	origin time.Time
 	*NodeSelector
+	heldWrites   heldWrites
+	domainProbes prometheus.Counter
 	// crossZoneReads and crossZoneWrites count bytes.
 	crossZoneReads, crossZoneWrites prometheus.Counter
 
@@ -80,6 +82,13 @@ func New(config Config) *Client {
 	}, []string{"operation"})
 	client.crossZoneReads = crossZoneBytes.WithLabelValues("read")
 	client.crossZoneWrites = crossZoneBytes.WithLabelValues("write")
+	client.domainProbes = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "photostore_gateway_domain_probes_total",
+		Help: "Times that a zone, rack or host was avoided and pinged because none of its data nodes answered.",
+	})
+	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "photostore_gateway_held_writes", Help: "Blob writes that wait for a partition whose owners all answer.",
+	}, func() float64 { return float64(client.heldWrites.count.Load()) })
 	client.link = cmp.Or(config.Link, newUnboundedLink())
 	if config.CacheBytes > 0 {
 		client.cache = newBlobCache(config.CacheBytes, promauto.With(config.Metrics))

@@ -101,6 +101,10 @@ type fakeCluster struct {
 }
 
 func startFakeCluster(t *testing.T, nodeCount int) *fakeCluster {
+	return startLabelledCluster(t, nodeCount, func(model.NodeID) string { return "" })
+}
+
+func startLabelledCluster(t *testing.T, nodeCount int, getZone func(model.NodeID) string) *fakeCluster {
 	credentials := rpctest.NewCredentials(t)
 	cluster := &fakeCluster{nodes: map[model.NodeID]*fakeNode{}, transport: rpctest.NewClient(t, credentials)}
 	placementMap, err := ring.NewMap(256, testReplicaCount)
@@ -114,9 +118,9 @@ func startFakeCluster(t *testing.T, nodeCount int) *fakeCluster {
 		})
 		cluster.nodes[id] = node
 		cluster.applyChange(t, ring.Change{
-			Register: []ring.Registration{
-				{Disk: model.DiskID(id), StartID: 1, Name: name, Address: address, Host: name, Weight: 1},
-			},
+			Register: []ring.Registration{{
+				Disk: model.DiskID(id), StartID: 1, Name: name, Address: address, Host: name, Zone: getZone(id), Weight: 1,
+			}},
 		})
 	}
 	plan := planner.ComputePlan(cluster.current.Load(), nil)

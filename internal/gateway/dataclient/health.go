@@ -58,6 +58,7 @@ type healthTracker struct {
 	nodes sync.Map
 	// disks maps a model.NodeID to its *diskQueue. The trackers of reads and writes share it.
 	disks            *sync.Map
+	domains          *domainTracker
 	sizeClasses      [sizeClassCount]sizeClass
 	hedges, failures prometheus.Counter
 }
@@ -94,6 +95,8 @@ const (
 type nodeCall struct {
 	node   *ring.Node
 	health *nodeHealth
+	// domain may be nil. The caller of beginCall sets it.
+	domain *domainHealth
 	class  *sizeClass
 	// The call is late from startedAt + lateDelay on.
 	startedAt, lateDelay time.Duration
@@ -165,8 +168,15 @@ func (t *healthTracker) markLate(call *nodeCall) bool {
 	if call.isFinished() {
 		return false
 	}
-	t.checkRoute(call.node.Address)
+	t.investigateCall(call)
 	return true
+}
+
+// investigateCall starts the check of the domain, or else of the route, of a call that is late or has failed.
+func (t *healthTracker) investigateCall(call *nodeCall) {
+	if t.domains.suspectIfSilent(call); !call.domain.isSuspect() {
+		t.checkRoute(call.node.Address)
+	}
 }
 
 func (c *nodeCall) isFinished() bool { return c.state.Load() == callFinished }
@@ -204,13 +214,14 @@ func (t *healthTracker) endCall(call *nodeCall, now time.Duration, err error) {
 	switch {
 	case err == nil:
 		health.succeededAt.Store(int64(now))
+		call.domain.recordAnswer(now)
 	case model.CodeOf(err) == model.CodeOverloaded || call.isCanceled.Load():
 	case isBlobLevelError(err):
 		t.failures.Inc()
 	default:
 		t.failures.Inc()
 		health.failedUntil.Store(int64(now + failurePenalty))
-		t.checkRoute(call.node.Address)
+		t.investigateCall(call)
 	}
 }
 

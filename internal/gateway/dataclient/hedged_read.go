@@ -28,9 +28,10 @@ type readCall struct {
 // hedgedRead is the hedge.Plan of one pass over a blob's holders. The calls that lose are canceled, and
 // their payloads are left to the garbage collector.
 type hedgedRead struct {
-	client *Client
-	read   *rangeRead
-	order  readOrder
+	client       *Client
+	placementMap *ring.Map
+	read         *rangeRead
+	order        readOrder
 	// badTagHolder, unless it is nil, is asked again inside TLS before any other holder.
 	badTagHolder *ring.Node
 	newest       *readCall
@@ -40,7 +41,7 @@ type hedgedRead struct {
 
 // readFromHolders asks the best holder, and the next one whenever a call is refused, fails or is late.
 func (c *Client) readFromHolders(ctx context.Context, placementMap *ring.Map, read *rangeRead) (*buffer.Buffer, error) {
-	plan := &hedgedRead{client: c, read: read}
+	plan := &hedgedRead{client: c, placementMap: placementMap, read: read}
 	plan.order.listHolders(c.NodeSelector, placementMap, read.blob.ID, c.getTime())
 	plan.order.preferLocalZone(read.span.Length, c.getTime())
 	if !plan.order.hasNext() {
@@ -140,6 +141,7 @@ func (h *hedgedRead) startCall(
 	call.request.MaxQueueTime = maxQueueTime
 	call.request.IsRedirected = h.order.isRedirectTarget(node)
 	h.newest, h.pendingCount = call, h.pendingCount+1
+	call.domain = c.domains.getHealth(h.placementMap, node.ID)
 	c.reads.beginCall(&call.nodeCall, node, read.span.Length, c.getTime())
 
 	method := adaptMethod(wire.MethodGetBlob, read.span.Length)

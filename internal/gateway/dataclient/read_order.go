@@ -53,7 +53,7 @@ func (o *readOrder) listHolders(selector *NodeSelector, placementMap *ring.Map, 
 	for index, node := range holders {
 		health := o.getHealth(node)
 		isSuspect := health.isSuspect(now) && (node.ID != preferred || !health.mayHaveOnlyMissedCache(now))
-		if node.Health.IsDown || isSuspect {
+		if node.Health.IsDown || isSuspect || selector.domains.isSuspect(placementMap, node.ID) {
 			continue
 		}
 		moveElement(holders, index, unsuspectedCount)

@@ -32,8 +32,10 @@ func (s *steering) getSampler(placementMap *ring.Map) *ring.PartitionSampler {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if cached := s.sampler.Load(); cached == nil || cached.GetMap() != placementMap {
+	if cached := s.sampler.Load(); cached == nil {
 		s.sampler.Store(placementMap.NewPartitionSampler(s.weights))
+	} else if cached.GetMap() != placementMap {
+		s.sampler.Store(cached.Follow(placementMap))
 	}
 	return s.sampler.Load()
 }

@@ -10,6 +10,7 @@ import (
 	"photostore/internal/base/hedge"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/gateway/admission"
@@ -31,8 +32,9 @@ type blobWrite struct {
 	data    *buffer.Buffer
 	// payloadTag is set if data bypasses TLS.
 	payloadTag *rpc.PayloadTag
-	// sentCalls is used only by the caller of WriteBlob.
-	sentCalls []*nodeCall
+	// sentCalls and linkPermit are used only by the caller of WriteBlob.
+	sentCalls  []*nodeCall
+	linkPermit admission.Permit
 
 	// mutex guards the fields below, which the calls' completions change.
 	mutex sync.Mutex
@@ -56,7 +58,6 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 	if err != nil {
 		return StoredBlob{}, err
 	}
-	defer permit.Release()
 	blob := model.BlobRef{Size: uint32(data.Len()), CRC: model.ComputeCRC(data.Bytes)}
 	write := &blobWrite{
 		ctx:     ctx,
@@ -64,7 +65,10 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 		request: wire.PutBlobRequest{CRC: blob.CRC, Bucket: label.Bucket, Key: label.Key, Descriptor: label.Descriptor},
 		data:    data,
 		plan:    c.PlanWrite(c.getTime(), blob),
+
+		linkPermit: permit,
 	}
+	defer write.linkPermit.Release()
 	write.plan.isForRecoveryLog = label.Bucket == recoverylog.BlobBucket
 	// A small payload shares its TLS record and its system call with others, which saves more.
 	if isSealed := len(label.Descriptor) > 0; isSealed && data.Len() >= wire.BulkPayloadSize {
@@ -81,7 +85,8 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 
 func (w *blobWrite) StartAttempts(reporter hedge.Reporter[*StoredBlob], _ bool) (time.Duration, error) {
 	for {
-		step, unsent, delay := w.advancePlan()
+		wakeCount, placementMap := w.client.heldWrites.wakeCount.Load(), w.client.maps.GetMap()
+		step, unsent, delay := w.advancePlan(placementMap)
 		for _, pending := range unsent {
 			w.sendCall(reporter, pending)
 		}
@@ -91,17 +96,32 @@ func (w *blobWrite) StartAttempts(reporter hedge.Reporter[*StoredBlob], _ bool) 
 		if !step.NeedsMap {
 			return delay, step.Err
 		}
-		if _, err := w.client.refreshMapAfterDelay(w.ctx); err != nil {
+		var err error
+		if step.IsHeld {
+			err = w.holdWithoutPermit(wakeCount, placementMap)
+		} else {
+			_, err = w.client.refreshMapAfterDelay(w.ctx)
+		}
+		if err != nil {
 			return 0, err
 		}
 	}
 }
 
+// holdWithoutPermit leaves the link to other requests, because a held write has no bytes in flight.
+func (w *blobWrite) holdWithoutPermit(wakeCount uint64, placementMap *ring.Map) (err error) {
+	w.linkPermit.Release()
+	if err = w.client.holdWrite(w.ctx, wakeCount, placementMap); err == nil {
+		w.linkPermit, err = w.client.link.writes.acquireForTransfer(w.ctx, w.data.Len())
+	}
+	return err
+}
+
 func (*blobWrite) AcceptOutcome(winner *StoredBlob) bool { return winner != nil }
 
 // advancePlan returns the plan's next step, the calls to send, and the longest wait after them.
-func (w *blobWrite) advancePlan() (step WriteStep, unsent []WriteCall, delay time.Duration) {
-	placementMap, generation := w.client.maps.GetMap(), w.client.maps.GetState().Generation
+func (w *blobWrite) advancePlan(placementMap *ring.Map) (step WriteStep, unsent []WriteCall, delay time.Duration) {
+	generation := w.client.maps.GetState().Generation
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now := w.client.getTime()

@@ -84,7 +84,7 @@ type writeAttempt struct {
 	hasFailed     bool
 }
 
-// WriteStep is what a WritePlan needs done before it advances again. At most one field is set. The
+// WriteStep is what a WritePlan needs done before it advances again. It asks for one thing. The
 // zero value asks for a wait: until RecordOutcome returns true, or until GetWakeTime.
 type WriteStep struct {
 	// Winner and Err end the write.
@@ -92,8 +92,9 @@ type WriteStep struct {
 	Err    error
 	// Calls must be sent. They belong to one new attempt.
 	Calls []WriteCall
-	// NeedsMap asks for a short delay and a current map.
-	NeedsMap bool
+	// NeedsMap asks for a short delay and a current map. With IsHeld, the delay may last until the map has changed or a
+	// domain is no longer suspect.
+	NeedsMap, IsHeld bool
 }
 
 // WriteCall sends the blob to one owner. Its end is passed to WritePlan.RecordOutcome.
@@ -151,6 +152,10 @@ func (p *WritePlan) planReplacement(now time.Duration, placementMap *ring.Map, g
 		}
 		if p.hasRefreshed && isOutOfSpace(placementMap) {
 			return WriteStep{Err: describeUnwritable(placementMap, p.lastErr)}
+		}
+		if p.hasRefreshed || p.selector.domains.hasProbe() {
+			p.hasRefreshed = true
+			return WriteStep{NeedsMap: true, IsHeld: true}
 		}
 	}
 	p.needsMap, p.hasRefreshed = false, true
@@ -239,6 +244,7 @@ func (p *WritePlan) addAttempt(
 	calls := make([]WriteCall, len(partition.Owners))
 	for index, owner := range partition.Owners {
 		calls[index] = WriteCall{attempt, &attempt.calls[index]}
+		attempt.calls[index].domain = p.selector.domains.getHealth(placementMap, owner.Node)
 		tracker.beginCall(&attempt.calls[index], placementMap.GetNode(owner.Node), int(p.blob.Size), now)
 	}
 	p.active = append(p.active, attempt)

@@ -46,6 +46,9 @@ type View struct {
 type Controller struct {
 	detector     *failureDetector
 	writeWeights atomic.Pointer[ring.WriteWeights]
+	// substitutedAfter is the epoch of the map for which substitutes were proposed, or zero once a later map has been
+	// planned.
+	substitutedAfter atomic.Uint64
 
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
@@ -53,8 +56,10 @@ type Controller struct {
 	members []*ring.Node
 	// rebalanceAt is when rebalancing may start, and joinedAt the last join of a cluster with blobs.
 	rebalanceAt, joinedAt time.Time
-	isPlanStale           bool
-	summary               *placementSummary
+	// returnedAt is when nodes last took vnodes back from substitutes.
+	returnedAt  time.Time
+	isPlanStale bool
+	summary     *placementSummary
 	// progress is indexed by node ID.
 	progress []progress
 	copyRate rateEstimator
@@ -83,12 +88,30 @@ func (c *Controller) HandleHeartbeat(view View, request *wire.HeartbeatRequest) 
 	return reply, err
 }
 
-// Step returns the next change to propose, or nil. The caller calls it again when the proposal has
-// ended, whatever its outcome, or after StepInterval.
+// Step is StepFailures, or else StepPlacement, for a caller with a single loop.
 func (c *Controller) Step(now time.Time, view View) *ring.Change {
-	if change := c.detector.detectChange(now, view); change != nil {
+	if change := c.StepFailures(now, view); change != nil {
 		return change
 	}
+	return c.StepPlacement(now, view)
+}
+
+// StepFailures returns the next registrations, changes of health or substitutes to propose, or nil. It never waits for
+// planning. The caller calls it again when the proposal has ended, whatever its outcome, or after StepInterval.
+func (c *Controller) StepFailures(now time.Time, view View) *ring.Change {
+	if change := c.detector.detectChange(now, view); change != nil || !c.detector.allowsSubstitutes() {
+		return change
+	}
+	moves := listSubstitutions(view.Map)
+	if len(moves) == 0 {
+		return nil
+	}
+	c.substitutedAfter.Store(uint64(view.Map.GetEpoch()))
+	return &ring.Change{Moves: moves}
+}
+
+// StepPlacement returns the next change toward the plan, or nil. It is called as StepFailures is, and may run beside it.
+func (c *Controller) StepPlacement(now time.Time, view View) *ring.Change {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.refreshSummary(now, view)
@@ -100,10 +123,6 @@ func (c *Controller) Step(now time.Time, view View) *ring.Change {
 	}
 	c.copyRate.addSample(now, fleet.copiedBytes)
 	c.correctDrift(now, view)
-	if moves := listSubstitutions(c.summary); len(moves) > 0 {
-		c.isPlanStale = true
-		return &ring.Change{Moves: moves}
-	}
 	if changes := c.summary.listLastCopyRepairs(now.Add(view.ClockOffset)); len(changes) > 0 {
 		return &ring.Change{Health: changes}
 	}
@@ -144,7 +163,13 @@ func (c *Controller) listPlannedMoves(now time.Time, view View, fleet fleetRepor
 		lastKind = moveRestore
 	}
 	dispatch := newDispatcher(c.summary, fleet, c.progress, view.ReadUsage())
+	if now.Sub(c.returnedAt).Abs() < StepInterval {
+		dispatch.returnLimit = 0
+	}
 	moves := dispatch.listMoves(lastKind)
+	if len(moves) > 0 && len(dispatch.isReturning) > 0 {
+		c.returnedAt = now
+	}
 	c.isPlanStale = c.isPlanStale || dispatch.isOffPlan
 	return moves
 }
@@ -170,6 +195,10 @@ func (c *Controller) refreshSummary(now time.Time, view View) {
 	// A full member receives nothing, so its state is an input of the plan. It does not postpone other moves.
 	c.isPlanStale = c.isPlanStale ||
 		!slices.EqualFunc(members, c.members, func(a, b *ring.Node) bool { return a.Health.IsFull == b.Health.IsFull })
+	if epoch := c.substitutedAfter.Load(); epoch != 0 && placementMap.GetEpoch() > model.Epoch(epoch) {
+		c.substitutedAfter.CompareAndSwap(epoch, 0)
+		c.isPlanStale = true
+	}
 	c.members = members
 	if c.summary != nil && !c.isPlanStale && placementMap.HasReplicaCountsOf(c.summary.placementMap) {
 		c.setSummary(placementMap, c.summary.plan)

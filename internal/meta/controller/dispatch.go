@@ -24,6 +24,9 @@ const (
 	// until maxStalledWindows windows are outstanding.
 	stallTimeout      = time.Minute
 	maxStalledWindows = 4
+	// At most maxReturnsPerStep nodes take their vnodes back from substitutes in each StepInterval, so that a zone of
+	// 1,000 does not begin all its backfills, connections and confirmations at once.
+	maxReturnsPerStep = 8
 	// recordOverheadBytes covers the header, name and descriptor that a disk stores with a blob.
 	recordOverheadBytes = 2 << 10
 )
@@ -76,7 +79,12 @@ type dispatcher struct {
 	isOffPlan bool
 	// isZoneLost means that a zone has dead nodes and no member.
 	isZoneLost bool
+	// The loads of selector count the vnodes that a node has yet to confirm.
 	selector   *ownerSelector
+	isFlapping map[model.NodeID]bool
+	// isReturning has the nodes that take vnodes back from substitutes in this change, which are at most returnLimit.
+	isReturning map[model.NodeID]bool
+	returnLimit int
 }
 
 func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progress, usage planner.Usage) *dispatcher {
@@ -86,13 +94,17 @@ func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progre
 		window:           s.placementMap.GetPartitionCount(),
 		inFlight:         make([]inFlight, len(s.nodes)),
 		isZoneLost:       isZoneLost(s.placementMap),
-		selector:         newOwnerSelector(s),
+		selector:         newOwnerSelector(s.placementMap),
+		isFlapping:       fleet.isFlapping,
+		isReturning:      map[model.NodeID]bool{},
+		returnLimit:      maxReturnsPerStep,
 	}
 	if cost := fleet.blobBytes + fleet.blobCount*blobOverheadBytes; cost > 0 {
 		vnodeCount := int64(s.placementMap.GetPartitionCount() * s.placementMap.GetReplicaCount())
 		d.window = max(minWindow, int(windowBytes*vnodeCount/cost))
 	}
 	for node := range s.placementMap.Nodes() {
+		d.selector.loads[node.ID] = s.nodes[node.ID].unconfirmed
 		counts := &d.inFlight[node.ID]
 		counts.freeBytes = math.MaxInt64
 		if report := fleet.observations[node.ID].report; report.CapacityBytes > 0 {
@@ -154,12 +166,30 @@ func (d *dispatcher) listMoves(lastKind moveKind) []ring.Move {
 		if isPostponed && !d.isSpreadRestorableWithoutCopy(pending.partition) {
 			continue
 		}
+		if pending.kind == moveRestore && !d.admitReturn(pending.partition) {
+			continue
+		}
 		if claims := d.selectClaims(pending); claims != nil {
 			moves = append(moves, newMove(pending.partition, claims))
 			d.isRepairing = d.isRepairing || (pending.kind == moveRepair && pending.copyCount > 0)
 		}
 	}
 	return moves
+}
+
+// admitReturn reports whether the nodes for which the partition has substitutes may take it back in this change.
+func (d *dispatcher) admitReturn(partition *ring.Partition) bool {
+	for _, owner := range partition.Owners {
+		id := owner.SubstituteFor
+		if id == 0 || d.isReturning[id] || !d.placementMap.GetNode(id).CanStore() {
+			continue
+		}
+		if d.isFlapping[id] || len(d.isReturning) >= d.returnLimit {
+			return false
+		}
+		d.isReturning[id] = true
+	}
+	return true
 }
 
 // isSpreadRestorableWithoutCopy reports whether the partition has no blobs, and owners that share more failure domains

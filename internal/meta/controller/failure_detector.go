@@ -46,6 +46,8 @@ type observation struct {
 	receivedAt time.Duration
 	// sequence is the value of failureDetector.heartbeatCount after this heartbeat.
 	sequence uint64
+	// isInSilentDomain means that the node's whole domain has been found silent since then.
+	isInSilentDomain bool
 }
 
 // getCopiedBytes returns what backfill has copied to node, which may not have reported to this leader.
@@ -76,6 +78,9 @@ type failureDetector struct {
 	registrations map[model.DiskID]pendingRegistration
 	// refusals holds the running processes that cannot register.
 	refusals map[processID]refusal
+	// reportedDomains has the first node of each domain that a gateway has reported since the last step.
+	reportedDomains      map[model.NodeID]bool
+	hasFoundSilentDomain bool
 }
 
 func newFailureDetector() *failureDetector {
@@ -87,6 +92,7 @@ func newFailureDetector() *failureDetector {
 		observations:     map[model.NodeID]observation{},
 		registrations:    map[model.DiskID]pendingRegistration{},
 		refusals:         map[processID]refusal{},
+		reportedDomains:  map[model.NodeID]bool{},
 	}
 }
 
@@ -148,7 +154,7 @@ func (d *failureDetector) followNode(node *ring.Node) {
 	}
 	if known == nil || known.Incarnation != node.Incarnation {
 		seen := d.observations[node.ID]
-		seen.receivedAt = d.clock + leaderDiscoveryTime
+		seen.receivedAt, seen.isInSilentDomain = d.clock+leaderDiscoveryTime, false
 		d.observations[node.ID] = seen
 	}
 	if known == nil || known.Incarnation != node.Incarnation || known.Health.IsDown {
@@ -209,6 +215,7 @@ func (d *failureDetector) detectChange(now time.Time, view View) *ring.Change {
 	d.lastStep = now
 
 	d.expireRefusals()
+	d.assessReportedDomains()
 	if change := d.takeRegistrations(); change != nil {
 		return change
 	}
@@ -228,6 +235,7 @@ func (d *failureDetector) detectChange(now time.Time, view View) *ring.Change {
 // fleetReport is a copy of the detector's observations.
 type fleetReport struct {
 	observations map[model.NodeID]observation
+	isFlapping   map[model.NodeID]bool
 	// isComplete means that every node that the map shows as up has reported to this leader.
 	isComplete bool
 	// isCurrent means that those reports are also recent and follow the nodes' latest assignments,
@@ -241,12 +249,34 @@ type fleetReport struct {
 	heartbeatCount           uint64
 }
 
+// isComplete returns fleetReport.isComplete. The caller holds the mutex.
+func (d *failureDetector) isComplete() bool {
+	if d.clock > ComputeDetectionTime(len(d.nodesByDisk)) {
+		return true
+	}
+	for node := range d.placementMap.Nodes() {
+		if !node.Health.IsDown && d.observations[node.ID].incarnation == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// allowsSubstitutes reports whether this leader knows enough of the nodes to replace the absent ones. After it has found
+// a silent domain, it does not wait for a heartbeat from every other node, which takes longer in a larger fleet.
+func (d *failureDetector) allowsSubstitutes() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.hasFoundSilentDomain || d.isComplete()
+}
+
 func (d *failureDetector) buildFleetReport(placementMap *ring.Map) fleetReport {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.followMap(placementMap)
 	fleet := fleetReport{
-		observations: maps.Clone(d.observations), isComplete: true, isCurrent: len(d.registrations) == 0,
+		observations: maps.Clone(d.observations), isComplete: d.isComplete(), isCurrent: len(d.registrations) == 0,
+		isFlapping:     map[model.NodeID]bool{},
 		copiedBytes:    d.placementMap.SumCopiedBytes(),
 		leadershipTime: d.clock, interval: d.interval, heartbeatCount: d.heartbeatCount,
 	}
@@ -261,8 +291,9 @@ func (d *failureDetector) buildFleetReport(placementMap *ring.Map) fleetReport {
 			continue
 		}
 		fleet.hasBacklog = fleet.hasBacklog || seen.report.BacklogCount > 0
-		isFirstWindowOver := d.clock > ComputeDetectionTime(len(d.nodesByDisk))
-		fleet.isComplete = fleet.isComplete && (seen.incarnation != 0 || isFirstWindowOver)
+		if d.isFlapping(node) {
+			fleet.isFlapping[node.ID] = true
+		}
 		// A node in a crash loop either fails again or gets a new share.
 		fleet.isCurrent = fleet.isCurrent && !node.Health.IsDead
 		isRecent := seen.incarnation == node.Incarnation && d.clock-seen.receivedAt <= lateHeartbeatLimit*d.interval

@@ -14,8 +14,13 @@ import (
 // Example, with a delay of 10 min: a node crashes every 5 s from 12:00 on. At 12:10 it is dead and its
 // partitions are repaired, although it is up at times. At 13:00 it is fixed; at 13:01 it gets a new share.
 
-// stablePeriod is the uptime after which a node that has confirmed its partitions is stable.
-const stablePeriod = time.Minute
+const (
+	// stablePeriod is the uptime after which a node that has confirmed its partitions is stable.
+	stablePeriod = time.Minute
+	// flapHoldTime is the uptime for which a node counts as flapping, from its second return in one outage on. Its
+	// substitutes stay meanwhile, so that its next failure delays no upload and changes no owner.
+	flapHoldTime = 10 * time.Second
+)
 
 // assessHealth returns the health that the map should show for the node. The caller holds the mutex.
 func (d *failureDetector) assessHealth(now time.Time, node *ring.Node, view View) ring.Health {
@@ -29,7 +34,7 @@ func (d *failureDetector) assessHealth(now time.Time, node *ring.Node, view View
 func (d *failureDetector) assessObservation(now time.Time, node *ring.Node, view View) ring.Health {
 	seen := d.observations[node.ID]
 	switch {
-	case d.clock-seen.receivedAt > missedHeartbeatLimit*d.interval:
+	case seen.isInSilentDomain || d.clock-seen.receivedAt > missedHeartbeatLimit*d.interval:
 		return assessSilentNode(now, node.Health, view.Settings.RepairDelay)
 	case seen.incarnation != node.Incarnation:
 		return node.Health
@@ -71,6 +76,10 @@ func (d *failureDetector) assessRunningNode(now time.Time, node *ring.Node, view
 	hasFailedAfterDelay := now.Add(-uptime).Sub(time.UnixMilli(health.DownSince)) >= repairDelay
 	health.IsDead = health.IsDead || (health.IsCrashLooping() && hasFailedAfterDelay)
 	return health
+}
+
+func (d *failureDetector) isFlapping(node *ring.Node) bool {
+	return node.Health.ReturnCount > 1 && d.clock-d.upSince[node.ID] < flapHoldTime
 }
 
 // isVerified reports whether the node has confirmed every partition that it has to.

@@ -17,7 +17,7 @@ const (
 	// It also replaces a full receiver that blocks a repair.
 	moveRepair moveKind = iota
 	// moveRestore gives a partition its first owners, or returns it from a substitute. It copies
-	// only what was written in between, and is not throttled.
+	// only what was written in between, and needs no room in a window.
 	moveRestore
 	moveRetire
 	moveRebalance

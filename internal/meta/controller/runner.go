@@ -3,10 +3,12 @@ package controller
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
@@ -33,27 +35,41 @@ type Runner struct {
 	controller *Controller
 	cluster    Cluster
 	logger     *slog.Logger
+	// reports wakes the loop of Controller.StepFailures.
+	reports chan struct{}
 }
 
 // NewRunner returns a runner whose methods may be called before and during Run.
 func NewRunner(cluster Cluster, logger *slog.Logger) *Runner {
-	return &Runner{controller: New(), cluster: cluster, logger: logger}
+	return &Runner{controller: New(), cluster: cluster, logger: logger, reports: make(chan struct{}, 1)}
 }
 
-// Run proposes the controller's changes, one at a time, until ctx ends.
+// Run proposes the controller's changes until ctx ends. Failures have a loop of their own, because a plan for
+// 3,000 nodes takes a second.
 func (r *Runner) Run(ctx context.Context) {
+	var failureLoop sync.WaitGroup
+	defer failureLoop.Wait()
+	failureLoop.Go(func() {
+		wait.RunSteps(ctx, r.reports, func() time.Duration {
+			return r.runStep(ctx, r.getView(), r.controller.StepFailures)
+		})
+	})
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		view := r.getView()
 		if command := r.controller.PlanLogNodes(view); command != nil {
 			r.proposeLogNodes(ctx, command)
 			view = r.getView()
 		}
-		change := r.controller.Step(time.Now(), view)
-		if change != nil && r.proposeChange(ctx, view.Map, change) {
-			return 0
-		}
-		return StepInterval
+		return r.runStep(ctx, view, r.controller.StepPlacement)
 	})
+}
+
+// runStep returns the delay before the next step.
+func (r *Runner) runStep(ctx context.Context, view View, step func(time.Time, View) *ring.Change) time.Duration {
+	if change := step(time.Now(), view); change != nil && r.proposeChange(ctx, view.Map, change) {
+		return 0
+	}
+	return StepInterval
 }
 
 func (r *Runner) getView() View {
@@ -87,6 +103,10 @@ func (r *Runner) proposeChange(ctx context.Context, before *ring.Map, change *ri
 		return false
 	}
 	after := r.cluster.GetView().Map
+	if len(change.Moves) > 0 {
+		r.logger.Debug("owners changed", "partitions", len(change.Moves), "epoch", after.GetEpoch())
+		return after.GetEpoch() > before.GetEpoch()
+	}
 	for node := range after.Nodes() {
 		previous := before.GetNode(node.ID)
 		isNewProcess := previous == nil || previous.Incarnation != node.Incarnation
@@ -95,15 +115,18 @@ func (r *Runner) proposeChange(ctx context.Context, before *ring.Map, change *ri
 				"state", node.FormatState(), "epoch", node.Version)
 		}
 	}
-	if len(change.Moves) > 0 {
-		r.logger.Debug("owners changed", "partitions", len(change.Moves), "epoch", after.GetEpoch())
-	}
 	return after.GetEpoch() > before.GetEpoch()
 }
 
 // HandleHeartbeat serves wire.MethodHeartbeat.
 func (r *Runner) HandleHeartbeat(request *wire.HeartbeatRequest) (*wire.HeartbeatReply, error) {
 	return r.controller.HandleHeartbeat(r.getView(), request)
+}
+
+// ReportSilentDomain serves wire.MethodReportSilentDomain.
+func (r *Runner) ReportSilentDomain(node model.NodeID) {
+	r.controller.ReportSilentDomain(r.cluster.GetView(), node)
+	wait.Notify(r.reports)
 }
 
 // GetWriteWeights calls Controller.GetWriteWeights.

@@ -20,6 +20,7 @@ func (n *node) registerControllerHandlers(server *rpc.Server) {
 	wire.MethodCheckAddress.Handle(server, newAddressChecker(n.clientConfig.Credentials).checkAddress)
 	wire.MethodHeartbeat.Handle(server, n.handleHeartbeat)
 	handleOnLeader(n, server, wire.MethodGatewayHeartbeat, n.handleGatewayHeartbeat)
+	handleOnLeader(n, server, wire.MethodReportSilentDomain, reportSilentDomain)
 	handleOnLeader(n, server, wire.MethodPreviewChange, previewChange)
 	handleOnLeader(n, server, wire.MethodAssessStop, n.assessStop)
 	handleOnLeader(n, server, wire.MethodGetStatus, n.buildStatus)
@@ -69,6 +70,13 @@ func (n *node) handleGatewayHeartbeat(
 ) (*wire.GatewayHeartbeatReply, error) {
 	n.gateways.recordReport(*report, time.Now())
 	return &wire.GatewayHeartbeatReply{WriteWeights: runner.GetWriteWeights()}, nil
+}
+
+func reportSilentDomain(
+	_ context.Context, runner *controller.Runner, report *wire.SilentDomainReport,
+) (*rpc.Empty, error) {
+	runner.ReportSilentDomain(report.Node)
+	return &rpc.Empty{}, nil
 }
 
 func previewChange(_ context.Context, runner *controller.Runner, change *ring.Change) (*statusapi.Preview, error) {

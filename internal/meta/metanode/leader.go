@@ -47,6 +47,7 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 			continue
 		}
 		term := &leaderTerm{node: n, client: metaclient.New(n.clientConfig)}
+		term.client.ObserveState(term.GetView().State) // The first commit then need not search for the leader.
 		runner := controller.NewRunner(term, n.logger)
 		keeper := term.newKeeper()
 		n.keeper.Store(keeper)

@@ -3,32 +3,22 @@ package controller
 import (
 	"slices"
 
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
-)
-
-const (
-	// When fewer than 1/minWritableDivisor of the partitions are writable, substitutes make
-	// 1/restoredWritableDivisor of them writable (promise P6). That is enough to spread the writes
-	// over all live nodes, and leaves the rest of the map untouched by a short outage.
-	minWritableDivisor      = 32
-	restoredWritableDivisor = 8
 )
 
 // ownerSelector chooses owners outside the plan, from the nodes that can store blobs now.
 type ownerSelector struct {
 	placementMap *ring.Map
 	candidates   []*ring.Node
-	// loads is indexed by node ID, and counts the vnodes that a node has yet to confirm.
+	// loads is indexed by node ID, and counts the vnodes that make a node a worse choice.
 	loads []int
 }
 
-func newOwnerSelector(s *placementSummary) *ownerSelector {
-	selector := &ownerSelector{placementMap: s.placementMap, loads: make([]int, len(s.nodes))}
-	for node := range s.placementMap.Nodes() {
+func newOwnerSelector(placementMap *ring.Map) *ownerSelector {
+	selector := &ownerSelector{placementMap: placementMap, loads: make([]int, placementMap.GetMaxNodeID()+1)}
+	for node := range placementMap.Nodes() {
 		if node.CanStore() && (node.State == ring.NodeActive || node.State == ring.NodeRetiring) {
 			selector.candidates = append(selector.candidates, node)
-			selector.loads[node.ID] = s.nodes[node.ID].unconfirmed
 		}
 	}
 	return selector
@@ -130,37 +120,3 @@ func (o *ownerSelector) replaceOwners(partition *ring.Partition, mustReplace fun
 }
 
 func cannotStore(node *ring.Node) bool { return !node.CanStore() }
-
-// listSubstitutions returns the moves that keep enough partitions writable, or nil. It changes
-// the partitions that need the fewest substitutes.
-func listSubstitutions(s *placementSummary) []ring.Move {
-	placementMap := s.placementMap
-	if s.writableCount*minWritableDivisor >= placementMap.GetPartitionCount() {
-		return nil
-	}
-	selector := newOwnerSelector(s)
-	if len(selector.candidates) < placementMap.GetReplicaCount() {
-		return nil
-	}
-	byUnavailableCount := make([][]model.PartitionID, ring.MaxReplicaCount+1)
-	for partition := range placementMap.Partitions() {
-		count := 0
-		for _, owner := range partition.Owners {
-			if cannotStore(placementMap.GetNode(owner.Node)) {
-				count++
-			}
-		}
-		byUnavailableCount[count] = append(byUnavailableCount[count], partition.ID)
-	}
-	unwritable := slices.Concat(byUnavailableCount[1:]...)
-	moveCount := max(1, placementMap.GetPartitionCount()/restoredWritableDivisor-s.writableCount)
-	var moves []ring.Move
-	for _, id := range unwritable[:min(moveCount, maxMovesPerChange, len(unwritable))] {
-		partition := placementMap.GetPartition(id)
-		// While the replica count changes, the partition may have more owners than there are nodes that can store.
-		claims := slices.DeleteFunc(selector.replaceOwners(partition, cannotStore),
-			func(claim ring.Claim) bool { return cannotStore(placementMap.GetNode(claim.Node)) })
-		moves = append(moves, newMove(partition, claims))
-	}
-	return moves
-}
