@@ -9,6 +9,8 @@ const (
 	// commitLatencyGoal is the time within which a client's write should be durable, apart from
 	// the reads that overtake it.
 	commitLatencyGoal = 130 * time.Millisecond
+	// A write that comes maxSlotIdleTime after the last commit would probably wait for its slot's end alone.
+	maxSlotIdleTime = 500 * time.Millisecond
 	// commitSpacing times the fixed cost of a commit is the interval between commits on a disk that
 	// is busy with other work. The interval shrinks with that work, to zero on an idle disk.
 	commitSpacing = 30
@@ -78,7 +80,7 @@ func (s *Scheduler) PlanCommit(now time.Duration, backlog CommitBacklog) CommitP
 	if backlog.ClientBytes > 0 {
 		cost := s.EstimateCost(Write, backlog.ClientBytes) + s.EstimateCost(Sync, 0)
 		plan.Delay = min(plan.Delay, commitLatencyGoal-cost-backlog.ClientWaitTime)
-		if backlog.HasSlot {
+		if backlog.HasSlot && backlog.IdleTime < maxSlotIdleTime {
 			plan.Delay = min(backlog.SlotTime, commitLatencyGoal-backlog.ClientWaitTime)
 		}
 		plan.MaxBackgroundBytes = min(pieceBytes/2, 2*pieceBytes-backlog.ClientBytes)

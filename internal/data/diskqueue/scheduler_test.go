@@ -223,7 +223,9 @@ func TestCommitsWaitOnlyOnABusyDiskAndWithinTheLatencyGoal(t *testing.T) {
 	busyPlan := f.PlanCommit(f.now, backlog)
 	require.Greater(t, busyPlan.Delay, 50*time.Millisecond)
 	require.Less(t, busyPlan.Delay, commitLatencyGoal)
-	backlog.ClientWaitTime = commitLatencyGoal
+	backlog.IdleTime = maxSlotIdleTime
+	require.Zero(t, f.PlanCommit(f.now, backlog).Delay, "writes are rare")
+	backlog.IdleTime, backlog.ClientWaitTime = maxSlotIdleTime/2, commitLatencyGoal
 	require.Zero(t, f.PlanCommit(f.now, backlog).Delay)
 }
 
@@ -364,7 +366,7 @@ func TestOnlyAHardDiskWithManyReadsIsSeekBound(t *testing.T) {
 
 func TestCommitWaitsForTheEndOfItsSlot(t *testing.T) {
 	f := newModelFixture(diskmodel.Simple)
-	backlog := CommitBacklog{ClientBytes: photoBytes, IdleTime: time.Hour}
+	backlog := CommitBacklog{ClientBytes: photoBytes, IdleTime: maxSlotIdleTime / 2}
 	backlog.HasSlot, backlog.SlotTime = true, 70*time.Millisecond
 	require.Equal(t, backlog.SlotTime, f.PlanCommit(f.now, backlog).Delay)
 	backlog.ClientWaitTime = commitLatencyGoal

@@ -52,6 +52,7 @@ type NodeSelector struct {
 	redirectLatency average.Latency
 	redirects       prometheus.Counter
 	run             partitionRun
+	slots           writeSlots
 	// shareSequence is the state of drawEvenIndex.
 	shareSequence atomic.Uint64
 

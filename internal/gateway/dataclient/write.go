@@ -69,6 +69,7 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 		linkPermit: permit,
 	}
 	defer write.linkPermit.Release()
+	write.plan.clockOrigin = time.Duration(time.Now().UnixNano()) - write.plan.startedAt
 	write.plan.isForRecoveryLog = label.Bucket == recoverylog.BlobBucket
 	// A small payload shares its TLS record and its system call with others, which saves more.
 	if isSealed := len(label.Descriptor) > 0; isSealed && data.Len() >= wire.BulkPayloadSize {
@@ -137,6 +138,7 @@ func (w *blobWrite) sendCall(reporter hedge.Reporter[*StoredBlob], pending Write
 	node := pending.GetNode()
 	w.request.ID, w.request.DiskID = pending.GetBlob().ID, node.Disk
 	w.request.IsPreferredReader = node.ID == pending.attempt.preferredReader
+	w.request.CommitDelay = pending.attempt.commitDelay
 	w.request.MayUseUploadLog = w.client.maps.GetState().Format >= model.Format5 &&
 		mayUseUploadLog(pending.attempt.placementMap, w.request.ID, node.ID)
 	if w.client.zone.IsRemote(node) {
@@ -166,6 +168,7 @@ func (w *blobWrite) completeCall(
 	var ack model.Ack
 	if err == nil {
 		ack = response.Ack
+		w.client.RecordSlotRequest(response.NeedsWriteSlots)
 	}
 	mustAdvance = w.plan.RecordOutcome(w.client.getTime(), completed, ack, err)
 	if w.plan.winner != nil {

@@ -52,6 +52,8 @@ type WritePlan struct {
 	blob             model.BlobRef
 	startedAt        time.Duration
 	isForRecoveryLog bool
+	// clockOrigin is the wall clock at the time zero, in Unix time.
+	clockOrigin time.Duration
 
 	// active is in order of start, and has no failed attempt.
 	active []*writeAttempt
@@ -82,6 +84,8 @@ type writeAttempt struct {
 	// hedgeDeadline is when the attempt is next considered for a hedge.
 	hedgeDeadline time.Duration
 	hasFailed     bool
+	// commitDelay is zero unless the attempt uses a slot.
+	commitDelay time.Duration
 }
 
 // WriteStep is what a WritePlan needs done before it advances again. It asks for one thing. The
@@ -144,6 +148,14 @@ func (p *WritePlan) planReplacement(now time.Duration, placementMap *ring.Map, g
 	}
 	if now-p.failedAt >= failurePenalty {
 		p.failedNodes = nil // They may have restarted.
+	}
+	if p.lastErr == nil {
+		partition, delay := p.selector.chooseSlotPartition(now, p.clockOrigin+now, placementMap, p.blob.Size)
+		if partition != nil {
+			calls := p.addAttempt(now, placementMap, partition, generation)
+			calls[0].attempt.commitDelay = delay
+			return WriteStep{Calls: calls}
+		}
 	}
 	if !p.needsMap {
 		partition, _ := p.selector.choosePartition(now, placementMap, p.failedNodes)
