@@ -83,7 +83,11 @@ func newBatchResult(result indexcmd.CommandResult) indexcmd.BatchResult {
 }
 
 func TestCommitResendsSameBytesWhenFrozenLeaderIsReplaced(t *testing.T) {
-	group := &fakeGroup{}
+	requireCommitFollowsLeader(t, &fakeGroup{})
+	requireCommitFollowsLeader(t, &fakeGroup{isClientBackground: true})
+}
+
+func requireCommitFollowsLeader(t *testing.T, group *fakeGroup) {
 	received := make(chan []byte, 2)
 	group.onCommit = func(ctx context.Context, address string, encoded []byte) (indexcmd.BatchResult, error) {
 		received <- encoded

@@ -117,6 +117,9 @@ func (c *Client) callWhileLeader(
 	defer context.AfterFunc(leaderCtx, cancel)()
 	interval := max(leaderCheckInterval, c.minHedgeInterval)
 	watcher := time.AfterFunc(interval, func() {
+		if c.minHedgeInterval > 0 && c.isLeaderReplaced(ctx, leaderCtx, leader) {
+			return
+		}
 		var backoff wait.Backoff
 		wait.RunSteps(ctx, nil, func() time.Duration {
 			c.transport.CheckRoute(leader)
@@ -127,4 +130,18 @@ func (c *Client) callWhileLeader(
 	})
 	defer watcher.Stop()
 	return call(ctx)
+}
+
+// isLeaderReplaced asks one other member. It spares a background client the handshakes of a route check, which a whole
+// fleet would start at the same moment after a leader has frozen.
+func (c *Client) isLeaderReplaced(ctx, leaderCtx context.Context, leader string) bool {
+	address, _ := c.router.chooseReader([]string{leader})
+	if address == "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxHedgeDelay)
+	defer cancel()
+	c.startMemberRead(ctx, address, nil, func(readOutcome) { cancel() })
+	<-ctx.Done()
+	return leaderCtx.Err() != nil
 }
