@@ -13,6 +13,8 @@ const (
 	// long the first candidacy of an election may take.
 	minLeaderTimeoutTicks = 5
 	maxLeaderTimeoutTicks = 12
+	// maxFirstTimeoutTicks bounds the timeout until long silences repeat. A write needs time after a failover too.
+	maxFirstTimeoutTicks = 9
 	// maxCandidacyBackoff is how often the timeout of a candidacy doubles, which ends at 9.6 s.
 	maxCandidacyBackoff = 4
 	// silenceMemoryTicks is how long one silence of a running leader lengthens the timeout.
@@ -41,6 +43,9 @@ type electionState struct {
 	// timedOutLeader is the last leader that this member gave up, until it is heard again.
 	timedOutLeader                        uint64
 	longestSilenceTicks, longestSilenceAt int
+	// longSilenceUntil ends the memory of the last silence of minLeaderTimeoutTicks, and repeatedSilenceUntil that of
+	// the last one that followed another.
+	longSilenceUntil, repeatedSilenceUntil int
 	// deferredRequest is the last pre-vote request that came while the leader was still trusted. The
 	// members' ticks are out of phase, so it is often just a little early.
 	deferredRequest *raftpb.Message
@@ -67,8 +72,15 @@ func (c *Core) measureLeaderSilence(sender uint64) {
 	election := &c.election
 	silentTicks := c.now - c.getPeer(sender).heardAt
 	isLongest := silentTicks >= election.longestSilenceTicks || c.now-election.longestSilenceAt >= silenceMemoryTicks
-	if (sender == c.leader || sender == election.timedOutLeader) && silentTicks < maxLeaderTimeoutTicks && isLongest {
+	isSurvived := (sender == c.leader || sender == election.timedOutLeader) && silentTicks < maxLeaderTimeoutTicks
+	if isSurvived && isLongest {
 		election.longestSilenceTicks, election.longestSilenceAt = silentTicks, c.now
+	}
+	if isSurvived && silentTicks >= minLeaderTimeoutTicks {
+		if c.now < election.longSilenceUntil {
+			election.repeatedSilenceUntil = c.now + silenceMemoryTicks
+		}
+		election.longSilenceUntil = c.now + silenceMemoryTicks
 	}
 	if sender == election.timedOutLeader {
 		election.timedOutLeader = raft.None
@@ -76,7 +88,11 @@ func (c *Core) measureLeaderSilence(sender uint64) {
 }
 
 func (c *Core) getLeaderTimeout() int {
-	return min(max(2*c.election.longestSilenceTicks, minLeaderTimeoutTicks), maxLeaderTimeoutTicks)
+	limit := maxFirstTimeoutTicks
+	if c.now < c.election.repeatedSilenceUntil {
+		limit = maxLeaderTimeoutTicks
+	}
+	return min(max(2*c.election.longestSilenceTicks, minLeaderTimeoutTicks), limit)
 }
 
 // awaitCandidacy postpones the next campaign while a candidate collects votes, which need syncs.

@@ -65,3 +65,20 @@ func TestFailoverTicksWithASecondFrozenMember(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLongSilenceLengthensTheFailoverLessThanSeveral(t *testing.T) {
+	for silenceCount, expectedTicks := range []int{6, 9, 12} {
+		c := newCluster(t, 1, 3)
+		leader := c.waitForLeader()
+		// The first silence lengthens the timeout enough for the others.
+		for _, pauseTicks := range []int{2, 5, 5}[:1+silenceCount] {
+			leader.isPaused = true
+			c.runTicks(pauseTicks)
+			leader.isPaused = false
+			c.runTicks(ticksPerSecond)
+		}
+		require.Same(t, leader, c.findLeader())
+		leader.isPaused = true
+		require.Equal(t, expectedTicks, c.waitUntil("failover", func() bool { return c.findLeader() != nil }))
+	}
+}
