@@ -109,6 +109,7 @@ type Command struct {
 	ReplaceBlobs    *ReplaceBlobs    `cbor:"56,keyasint,omitempty"`
 	SetLogNodes     *SetLogNodes     `cbor:"520,keyasint,omitempty"`
 	AbandonLogNodes *AbandonLogNodes `cbor:"500,keyasint,omitempty"`
+	AddStripe       *AddStripe       `cbor:"814,keyasint,omitempty"`
 
 	// IsBackdated may accompany a PutObject that has an upload. It then takes effect just before a later write or
 	// delete of its key, or fails with model.CodeConflict. Both fields need model.Format3.

@@ -30,7 +30,7 @@ func (c *Command) GetEffect() Effect {
 		return Effect{ChangesUploads: true}
 	case c.UpdateSettings != nil && !c.UpdateSettings.changesLookups(), c.AbandonLogNodes != nil:
 		return Effect{ChangesSettings: true}
-	case c.MapChange != nil, c.UpdateMirror != nil, c.SetLogNodes != nil, c.UpdateGateways != nil:
+	case c.MapChange != nil, c.UpdateMirror != nil, c.SetLogNodes != nil, c.UpdateGateways != nil, c.AddStripe != nil:
 		return Effect{}
 	}
 	return Effect{IsGlobal: true}
@@ -56,7 +56,7 @@ func (m *Maintenance) getEffect() Effect {
 	case m.ExpireUpload != nil:
 		return Effect{ChangesUploads: true}
 	case m.AdvanceClock != nil, m.PurgeBlobs, m.DropSession != 0, m.CountUsage, m.TrimChanges != nil,
-		m.RecoveryLog != nil:
+		m.RecoveryLog != nil, len(m.QueueBlobs) > 0:
 		return Effect{}
 	}
 	return Effect{IsGlobal: true}

@@ -28,6 +28,8 @@ type Maintenance struct {
 	// ExpireAttributes needs model.Format4.
 	ExpireAttributes *ExpireAttributes `cbor:"160,keyasint,omitempty"`
 	TrimChanges      *TrimChanges      `cbor:"580,keyasint,omitempty"`
+	// QueueBlobs puts blobs into the coding queue, or has their stripes rewritten. It needs model.Format5.
+	QueueBlobs []model.BlobRef `cbor:"815,keyasint,omitempty"`
 	// HasSingleClock accompanies AdvanceClock in a group of one voter, and needs model.Format4.
 	HasSingleClock bool `cbor:"150,keyasint,omitempty"`
 	// MayHaveForked accompanies AdvanceClock only in logs of release 0.4.0. It is true if the term began after

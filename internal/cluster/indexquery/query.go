@@ -42,6 +42,11 @@ type Query struct {
 	// BucketLoss asks for the last time at which the bucket may have had a current object that has left no trace.
 	BucketLoss model.BucketID `cbor:"582,keyasint,omitempty"`
 
+	// Stripes asks for the stripe of each fragment, and for that in which each other blob lives. Like Coding it needs
+	// model.Format5.
+	Stripes []model.BlobID `cbor:"816,keyasint,omitempty"`
+	Coding  *CodingQuery   `cbor:"817,keyasint,omitempty"`
+
 	// IgnoresClosure answers Resolve for an admin command although the cluster is closed to clients.
 	IgnoresClosure bool `cbor:"56,keyasint,omitempty"`
 }
@@ -82,6 +87,9 @@ type QueryResult struct {
 	Changes        *change.Page        `cbor:"580,keyasint,omitempty"`
 	Clock          *model.ClusterClock `cbor:"581,keyasint,omitempty"`
 	BucketLossTime int64               `cbor:"582,keyasint,omitempty"`
+	// Stripes has an element for each of Query.Stripes, which is nil if that blob has replicas or does not exist.
+	Stripes []*model.Stripe `cbor:"816,keyasint,omitempty"`
+	Coding  *CodingPage     `cbor:"817,keyasint,omitempty"`
 	// RemovedDeleteTimes has a time in the same unit, or zero, for each of Query.RemovedDeletes.
 	RemovedDeleteTimes []int64 `cbor:"140,keyasint,omitempty"`
 	// SealedTagReleaseTimes is that of rows.Header, and accompanies Settings.
@@ -212,7 +220,7 @@ type PartPage struct {
 }
 
 // PartitionQuery reads a partition's record and up to Limit of its staged, live and released blobs,
-// in ID order from From, inclusive.
+// in ID order from From, inclusive. The blobs of a slot are fragments, and a slot that the map lacks has no owners.
 type PartitionQuery struct {
 	Partition model.PartitionID `cbor:"1,keyasint,omitempty"`
 	From      model.BlobID      `cbor:"2,keyasint"`
@@ -238,7 +246,8 @@ type PartitionPage struct {
 }
 
 // DeletionsQuery reads the blobs of some partitions that left the index during one generation.
-// Such a blob is below the floor and never returns. The list is final once the generation is over.
+// Such a blob never returns. It is below the floor, unless it has entered a stripe. The list
+// is final once the generation is over.
 type DeletionsQuery struct {
 	Generation model.Generation `cbor:"1,keyasint,omitempty"`
 	// Partitions are in ascending order.

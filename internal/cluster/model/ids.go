@@ -3,7 +3,7 @@
 package model
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -50,6 +50,7 @@ const (
 // BlobID names an immutable blob for all time: a 4-byte big-endian write generation followed by
 // 12 uniformly random bytes, of which the first two are the ring position. Byte order therefore
 // sorts the blobs of one partition by generation. Only the last 8 bytes are independent of other IDs.
+// NewStripeID describes the IDs of fragments.
 type BlobID [16]byte
 
 // NewBlobID returns an ID in the given generation and partition. The remaining bits come from
@@ -84,10 +85,15 @@ func (id BlobID) MarkForRecoveryLog() BlobID {
 func (id BlobID) IsOfRecoveryLog() bool { return string(id[8:12]) == recoveryMark }
 
 // GetGeneration returns the write generation in which the ID was drawn.
-func (id BlobID) GetGeneration() Generation { return Generation(binary.BigEndian.Uint32(id[:])) }
+func (id BlobID) GetGeneration() Generation {
+	return Generation(binary.BigEndian.Uint32(id[:]) &^ fragmentBit)
+}
 
-// Partition returns the partition that contains the ID's ring position.
+// Partition returns the partition that contains the ID's ring position, or the slot of a fragment.
 func (id BlobID) Partition(partitionCount int) PartitionID {
+	if id.IsFragment() {
+		return id.getSlotPartition()
+	}
 	return PartitionID(int(binary.BigEndian.Uint16(id[4:])) * partitionCount / MaxPartitionCount)
 }
 
@@ -101,8 +107,15 @@ func (id BlobID) JoinRun(first BlobID) BlobID {
 // GetRun returns the bytes that JoinRun makes equal.
 func (id BlobID) GetRun() uint32 { return binary.BigEndian.Uint32(id[4:]) }
 
-// Compare orders IDs by their bytes.
-func (id BlobID) Compare(other BlobID) int { return bytes.Compare(id[:], other[:]) }
+// Compare orders IDs by their bytes, but by fragmentBit last. FirstBlobID so bounds the generations of a slot too.
+func (id BlobID) Compare(other BlobID) int {
+	high, otherHigh := binary.BigEndian.Uint64(id[:]), binary.BigEndian.Uint64(other[:])
+	if high<<1 != otherHigh<<1 {
+		return cmp.Compare(high<<1, otherHigh<<1)
+	}
+	return cmp.Or(cmp.Compare(binary.BigEndian.Uint64(id[8:]), binary.BigEndian.Uint64(other[8:])),
+		cmp.Compare(high, otherHigh))
+}
 
 func (id BlobID) String() string { return hex.EncodeToString(id[:]) }
 

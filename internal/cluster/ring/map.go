@@ -134,8 +134,11 @@ func (m *Map) locateChunk(id model.PartitionID) int {
 	return int(id / chunkSize)
 }
 
-// GetPartition returns the record of a partition for which HasPartition is true.
+// GetPartition returns the record of a partition of the ring, or of a slot. A slot that the map lacks has no owners.
 func (m *Map) GetPartition(id model.PartitionID) *Partition {
+	if id.IsSlot() && !m.HasPartition(id) {
+		return &Partition{ID: id}
+	}
 	return m.chunks[m.locateChunk(id)].partitions[id%chunkSize]
 }
 

@@ -51,6 +51,34 @@ func (m *Map) MeasureGroupRedundancy(group Group, excluded ...model.NodeID) Grou
 	return lowest
 }
 
+// CheckStripeAcks enforces invariant I1 for a valid stripe. acks has an element for each of its Fragments, which must
+// be that of its slot's owner as for CheckAcks. The owners must survive as many node failures as the replicas.
+// An error has model.CodeStalePlacement.
+func (m *Map) CheckStripeAcks(stripe *model.Stripe, acks []model.Ack, epoch model.Epoch) error {
+	id, fragments := stripe.ID.GetGroup(), slices.Collect(stripe.Fragments())
+	if int(id) >= m.GetGroupCount() || m.GetGroup(id).Code != stripe.Code || m.GetGroup(id).isUnused() {
+		return model.Errorf(model.CodeStalePlacement, "the map has no stripe group %d with owners and the code %s",
+			id, stripe.Code)
+	}
+	if len(acks) != len(fragments) {
+		return model.Errorf(model.CodeStalePlacement, "stripe %s has %d acknowledgements for %d fragments",
+			stripe.ID, len(acks), len(fragments))
+	}
+	paths := make([]DomainPath, len(fragments))
+	for index, fragment := range fragments {
+		if err := m.CheckAcks(fragment.ID, acks[index:index+1], epoch); err != nil {
+			return err
+		}
+		paths[index] = getUnlabelledPath(acks[index].Node)
+	}
+	counts, failureCount := listFragmentCounts(nil, paths, LevelNode), m.GetTargetReplicaCount()-1
+	if countToleratedLosses(counts, int(stripe.Code.ParityCount)) < failureCount {
+		return model.Errorf(model.CodeStalePlacement,
+			"stripe %s is on %d data nodes, and would not survive the loss of %d", stripe.ID, len(counts), failureCount)
+	}
+	return nil
+}
+
 // isUnused reports whether a slot has never had an owner. No stripe is committed without the owners of all slots.
 func (g Group) isUnused() bool {
 	return slices.ContainsFunc(g.Slots, func(slot *Partition) bool { return len(slot.Owners) == 0 })
@@ -74,15 +102,20 @@ func (m *Map) measureGroupAt(group Group, epoch model.Epoch, excluded []model.No
 	for level := range LevelCount {
 		counts := listFragmentCounts(make([]int, 0, model.MaxSlotCount), paths, level)
 		largestCounts[level] = counts[len(counts)-1]
-		lostCount := 0
-		for _, count := range slices.Backward(counts) {
-			if lostCount += count; lostCount <= result.SpareCount {
-				result.ToleratedCounts[level]++
-			}
-		}
+		result.ToleratedCounts[level] = countToleratedLosses(counts, result.SpareCount)
 	}
 	result.ToleratesZoneAndHost = largestCounts[LevelZone]+largestCounts[LevelHost] <= result.SpareCount
 	return result
+}
+
+// countToleratedLosses returns how many of the largest of the ascending counts add up to at most spareCount.
+func countToleratedLosses(counts []int, spareCount int) (lossCount int) {
+	for _, count := range slices.Backward(counts) {
+		if spareCount -= count; spareCount >= 0 {
+			lossCount++
+		}
+	}
+	return lossCount
 }
 
 // listFragmentCounts appends the number of paths in each domain of the level, in ascending order. The unknown zone

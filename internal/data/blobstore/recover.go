@@ -91,7 +91,11 @@ func (s *Store) loadCatalog(numbers []segment.Number) error {
 			return err
 		}
 		for index := range entries {
-			entryCounts[entries[index].ID.Partition(c.PartitionCount)]++
+			partition := int(entries[index].ID.Partition(c.PartitionCount))
+			if partition >= len(entryCounts) { // It is a slot of a stripe group.
+				entryCounts = append(entryCounts, make([]int, partition+1-len(entryCounts))...)
+			}
+			entryCounts[partition]++
 		}
 	}
 	builder := c.NewBuilder(entryCounts)

@@ -20,7 +20,7 @@ type Builder struct {
 
 // NewBuilder returns a builder for entryCounts[id] entries in each partition id.
 func (c *Catalog) NewBuilder(entryCounts []int) *Builder {
-	return &Builder{target: c, entryCounts: entryCounts, partitions: make([]*partition, c.PartitionCount)}
+	return &Builder{target: c, entryCounts: entryCounts, partitions: make([]*partition, len(entryCounts))}
 }
 
 // AddEntries copies entries. They become visible in Finish.

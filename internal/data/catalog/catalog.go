@@ -12,9 +12,10 @@ import (
 	"photostore/internal/data/segment"
 )
 
-// compareIDs orders like BlobID.Compare, with integer comparisons that inline.
+// compareIDs orders the IDs of one partition and their bounds like BlobID.Compare, with
+// integer comparisons that inline.
 func compareIDs(a, b *model.BlobID) int {
-	if x, y := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); x != y {
+	if x, y := binary.BigEndian.Uint64(a[:])<<1, binary.BigEndian.Uint64(b[:])<<1; x != y {
 		return cmp.Compare(x, y)
 	}
 	return cmp.Compare(binary.BigEndian.Uint64(a[8:]), binary.BigEndian.Uint64(b[8:]))

@@ -17,7 +17,7 @@ func TestReadJoinsTheShortestQueueUnlessThePreferredReaderHasCachedTheBlob(t *te
 	placementMap := startFakeCluster(t, testReplicaCount).GetMap()
 	rapid.Check(t, func(t *rapid.T) {
 		selector := NewNodeSelector(newSystemRandomness(), func(string) { t.Fatal("a redirect is no failure") }, nil)
-		id := model.BlobID(rapid.SliceOfN(rapid.Byte(), 16, 16).Draw(t, "blob ID"))
+		id := model.NewBlobID(1, 0, 1, [12]byte(rapid.SliceOfN(rapid.Byte(), 12, 12).Draw(t, "entropy")))
 		queueMilliseconds := rapid.SliceOfN(rapid.IntRange(0, 100), 3, 3).Draw(t, "queue times")
 		isCached := rapid.Bool().Draw(t, "is cached")
 		getQueueTime := func(node model.NodeID) time.Duration {
@@ -71,7 +71,7 @@ func TestOwnersArePreferredForEqualSharesOfTheBlobs(t *testing.T) {
 	placementMap, counts := startFakeCluster(t, testReplicaCount).GetMap(), map[model.NodeID]int{}
 	for range blobCount {
 		var id model.BlobID
-		newSystemRandomness().FillBytes(id[:])
+		newSystemRandomness().FillBytes(id[4:])
 		counts[placementMap.GetPreferredReader(id)]++
 	}
 	require.Len(t, counts, testReplicaCount)
@@ -86,7 +86,7 @@ func TestOnlyTheBlobsOfAnOwnerThatIsDownGetAnotherPreferredReader(t *testing.T) 
 		ring.Change{Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsDown: true}}}})
 	for range 100 {
 		var id model.BlobID
-		newSystemRandomness().FillBytes(id[:])
+		newSystemRandomness().FillBytes(id[4:])
 		if preferred := before.GetPreferredReader(id); preferred == 1 {
 			require.Contains(t, []model.NodeID{2, 3}, after.GetPreferredReader(id))
 		} else {

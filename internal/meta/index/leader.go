@@ -17,6 +17,17 @@ func (x *Index) ListDigests() (digests []model.Digest) {
 	return digests
 }
 
+// ListGroupDigests is ListDigests for the mean slot of each stripe group.
+func (x *Index) ListGroupDigests() (digests []model.Digest) {
+	_ = x.useDatabase(func() error { // The only error is errClosed.
+		x.transactionLock.Lock()
+		defer x.transactionLock.Unlock()
+		digests = x.applyCaches.ListGroupDigests(x.GetMap())
+		return nil
+	})
+	return digests
+}
+
 // ListMirrors returns the newest report of each mirror, in the present cluster time.
 func (x *Index) ListMirrors() (reports []model.MirrorReport) {
 	state := x.state.Load()

@@ -8,8 +8,8 @@ import (
 	"photostore/internal/meta/index/rows"
 )
 
-// A blob has one row in rows.TableBlob from its first commit until it is purged, and that row never
-// changes. Its state is where else it is named: it is staged while in rows.TableStaged or in a part,
+// A blob has one row in rows.TableBlob from its first commit until it is purged or enters a stripe, and that row
+// never changes. Its state is where else it is named: it is staged while in rows.TableStaged or in a part,
 // live while in a manifest, and pending deletion while in rows.TablePendingDeletion. It is always in
 // exactly one of them.
 
@@ -26,15 +26,25 @@ func (t *Transaction) checkNewBlob(blob model.BlobRef, placement *indexcmd.Place
 		return model.Errorf(model.CodeInvalidArgument, "blob %s has %d bytes, expected 1 to %d",
 			blob.ID, blob.Size, model.MaxBlobSize)
 	}
-	if generation := blob.ID.GetGeneration(); generation < t.GetFloor() || generation > t.Generation {
-		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, expected %d to %d",
-			blob.ID, generation, t.GetFloor(), t.Generation)
+	if blob.ID.IsFragment() {
+		return model.Errorf(model.CodeStalePlacement, "blob %s has the ID of a fragment", blob.ID)
 	}
-	if t.newBlobs.mayContain(blob.ID) && !t.AbsentBlobs[blob.ID] &&
-		t.Get(rows.EncodeBlobKey(t.LocateBlob(blob.ID), blob.ID)) != nil {
+	if err := t.checkNewGeneration(blob.ID); err != nil {
+		return err
+	}
+	if t.isBlobCoded(blob.ID) || (t.newBlobs.mayContain(blob.ID) && !t.AbsentBlobs[blob.ID] &&
+		t.Get(rows.EncodeBlobKey(t.LocateBlob(blob.ID), blob.ID)) != nil) {
 		return model.Errorf(model.CodeInvalidRequest, "blob %s is already in the index", blob.ID)
 	}
 	return t.PlacementMap.CheckAcks(blob.ID, placement.Acks, placement.Epoch)
+}
+
+func (t *Transaction) checkNewGeneration(id model.BlobID) error {
+	if generation := id.GetGeneration(); generation < t.GetFloor() || generation > t.Generation {
+		return model.Errorf(model.CodeStalePlacement, "blob %s has generation %d, expected %d to %d",
+			id, generation, t.GetFloor(), t.Generation)
+	}
+	return nil
 }
 
 func (t *Transaction) insertBlob(blob model.BlobRef) {
@@ -120,8 +130,9 @@ func (t *Transaction) scheduleBlobDeletion(blobs ...model.BlobRef) {
 
 func (t *Transaction) storePendingDeletions() {
 	pending := t.batch.releasedBlobs[:0]
-	for _, blob := range t.batch.releasedBlobs {
-		if t.IsFromBackup(blob.ID.GetGeneration()) {
+	// A purge may release a stripe, which then joins the list.
+	for index := 0; index < len(t.batch.releasedBlobs); index++ {
+		if blob := t.batch.releasedBlobs[index]; t.IsFromBackup(blob.ID.GetGeneration()) {
 			t.purgeBlob(blob)
 		} else {
 			pending = append(pending, blob)
@@ -151,8 +162,15 @@ func (t *Transaction) purgeBlobs() {
 }
 
 func (t *Transaction) purgeBlob(blob model.BlobRef) {
-	partition := t.LocateBlob(blob.ID)
-	t.deleteRow(rows.EncodeBlobKey(partition, blob.ID))
-	t.setRow(rows.EncodeDeletionKey(t.Generation, partition, blob.ID), nil)
+	if blob.ID.IsFragment() {
+		t.purgeStripe(blob.ID)
+	} else {
+		t.releaseStorage(blob)
+	}
+}
+
+// logDeletion tells the holders of a blob or a fragment that the index no longer lists it in their partition.
+func (t *Transaction) logDeletion(blob model.BlobRef) {
+	t.setRow(rows.EncodeDeletionKey(t.Generation, t.LocateBlob(blob.ID), blob.ID), nil)
 	t.updateDigest(blob, (*model.Digest).Remove)
 }

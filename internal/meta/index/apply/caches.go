@@ -5,6 +5,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 	"photostore/internal/meta/index/rows"
 )
 
@@ -12,6 +13,8 @@ import (
 type Caches struct {
 	// digests is indexed by partition.
 	digests []partitionDigest
+	// slotDigests is indexed by partition minus model.FirstSlotPartition, and grows on demand.
+	slotDigests []partitionDigest
 	// changeIndexes is indexed by rows.ChangeHash.GetSlot.
 	changeIndexes []model.LogIndex
 	sessions      map[uint64]*session
@@ -50,13 +53,23 @@ func LoadCaches(reader *rows.Reader, stored *rows.Header, blobFilterBytes int64)
 	for key, value := range reader.ScanPrefix(rows.TableDigest.EncodePrefix()) {
 		row := reader.DecodeDigestRow(value)
 		// LoadRecentBlobs completes the total.
-		loaded.digests[rows.DecodeNumber(key)] = partitionDigest{row: row, total: row.Digest}
+		*loaded.getDigest(model.PartitionID(rows.DecodeNumber(key))) = partitionDigest{row: row, total: row.Digest}
 	}
 	for key, value := range reader.ScanPrefix(rows.TableChange.EncodePrefix()) {
 		index, _ := reader.DecodeUvarint(value)
 		loaded.changeIndexes[rows.DecodeNumber(key)] = model.LogIndex(index)
 	}
 	return loaded
+}
+
+// getDigest requires a partition of the ring, or a slot. The result is valid until the next call.
+func (c *Caches) getDigest(partition model.PartitionID) *partitionDigest {
+	if !partition.IsSlot() {
+		return &c.digests[partition]
+	}
+	index := int(partition - model.FirstSlotPartition)
+	c.slotDigests = append(c.slotDigests, make([]partitionDigest, max(0, index+1-len(c.slotDigests)))...)
+	return &c.slotDigests[index]
 }
 
 // LoadRecentBlobs completes the digest of partition, and returns its newest blobs for AddRecentBlobs.
@@ -69,9 +82,7 @@ func (c *Caches) LoadRecentBlobs(reader *rows.Reader, partition model.PartitionI
 	if known.row.IsOpen {
 		first = min(first, known.row.OpenGeneration)
 	}
-	end := rows.ComputePrefixEnd(rows.EncodeBlobPrefix(partition))
-	for key, value := range reader.ScanRange(rows.EncodeBlobKey(partition, model.FirstBlobID(first)), end) {
-		blob := reader.DecodeBlob(key, value)
+	for blob := range reader.ScanBlobs(partition, model.FirstBlobID(first)) {
 		if !known.row.Includes(blob.ID) {
 			known.total.Add(blob.ID, blob.Size)
 		}
@@ -95,6 +106,22 @@ func (c *Caches) ListDigests() []model.Digest {
 	digests := make([]model.Digest, len(c.digests))
 	for partition := range digests {
 		digests[partition] = c.digests[partition].total
+	}
+	return digests
+}
+
+// ListGroupDigests returns for each stripe group of placementMap the count and the bytes of its mean slot, rounded up.
+func (c *Caches) ListGroupDigests(placementMap *ring.Map) []model.Digest {
+	digests := make([]model.Digest, placementMap.GetGroupCount())
+	for group := range placementMap.Groups() {
+		var count, bytes int64
+		for _, slot := range group.Slots {
+			total := c.getDigest(slot.ID).total
+			count, bytes = count+total.Count, bytes+total.Bytes
+		}
+		slotCount := int64(len(group.Slots))
+		digests[group.ID].Count = (count + slotCount - 1) / slotCount
+		digests[group.ID].Bytes = (bytes + slotCount - 1) / slotCount
 	}
 	return digests
 }

@@ -87,14 +87,11 @@ func assignIfSet[Value any](destination, source *Value) {
 }
 
 func (t *Transaction) changeMap(change *ring.Change) error {
-	if change.AddGroups != nil {
-		return model.Errorf(model.CodeInvalidRequest, "the index does not store stripes")
-	}
 	next, err := t.PlacementMap.Apply(change, ring.Environment{
 		Format:           t.Format,
 		IsCollectionOff:  !t.Settings.CollectionEnabled,
 		Time:             t.batch.time,
-		IsPartitionEmpty: func(partition model.PartitionID) bool { return t.digests[partition].total.Count == 0 },
+		IsPartitionEmpty: func(partition model.PartitionID) bool { return t.getDigest(partition).total.Count == 0 },
 	})
 	if next != t.PlacementMap {
 		for _, id := range change.Forget {

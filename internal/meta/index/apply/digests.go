@@ -17,10 +17,10 @@ type partitionDigest struct {
 // updateDigest records that blob enters or leaves the index. update is model.Digest's Add or Remove.
 func (t *Transaction) updateDigest(blob model.BlobRef, update func(*model.Digest, model.BlobID, uint32)) {
 	partition := t.LocateBlob(blob.ID)
-	known := &t.digests[partition]
+	known := t.getDigest(partition)
 	previous := known.row
 	switch generation := blob.ID.GetGeneration(); {
-	case t.Format < model.Format2:
+	case t.Format < model.Format2, partition.IsSlot():
 	case !previous.IsOpen && known.total.Count > 0:
 		// A row of model.Format1 may include blobs of the current generation.
 		known.row = rows.DigestRow{Digest: known.total, IsOpen: true, OpenGeneration: t.Generation + 1}
@@ -39,7 +39,7 @@ func (t *Transaction) updateDigest(blob model.BlobRef, update func(*model.Digest
 func (t *Transaction) storeDigests() {
 	slices.Sort(t.changedDigests)
 	for _, partition := range slices.Compact(t.changedDigests) {
-		t.setRow(rows.TableDigest.EncodeNumber(uint64(partition)), t.digests[partition].row.Encode())
+		t.setRow(rows.TableDigest.EncodeNumber(uint64(partition)), t.getDigest(partition).row.Encode())
 	}
 	t.changedDigests = t.changedDigests[:0]
 }

@@ -40,6 +40,8 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 		t.expireAttributes(command.ExpireAttributes)
 	case command.TrimChanges != nil && t.Format >= model.Format5:
 		t.trimChanges(command.TrimChanges)
+	case len(command.QueueBlobs) > 0 && t.Format >= model.Format5:
+		return t.queueBlobs(command.QueueBlobs)
 	case command.ExpireVersion != nil:
 		expiry := command.ExpireVersion
 		t.recordDependentChange(expiry.Target)

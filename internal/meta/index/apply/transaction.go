@@ -288,6 +288,8 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		err = t.setLogNodes(command.SetLogNodes)
 	case command.AbandonLogNodes != nil && t.Format >= model.Format5:
 		t.abandonLogNodes(command.AbandonLogNodes)
+	case command.AddStripe != nil && t.Format >= model.Format5:
+		err = t.addStripe(command.AddStripe)
 	case command.Maintenance != nil:
 		err = t.applyMaintenance(command.Maintenance)
 	case command.UpgradeFormat != 0:

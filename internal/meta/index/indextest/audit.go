@@ -32,6 +32,7 @@ func Audit(index interface{ ReadView(func(*query.View)) error }) error {
 		a.auditUploads()
 		a.auditRecoveryLog()
 		a.auditPendingDeletions()
+		a.auditStripes()
 		a.auditBlobs()
 		a.auditSessions()
 		findings = a.findings
@@ -202,7 +203,9 @@ func (a *auditor) auditBlobs() {
 	for key := range a.ScanPrefix(rows.TableDeletion.EncodePrefix()) {
 		id := rows.DecodeBlobID(key)
 		_, isNamed := a.references[id]
-		a.check(!isNamed && id.GetGeneration() < a.GetFloor(),
+		isCoded := !id.IsFragment() && a.FindStripe(id) != nil
+		isIndexedFragment := id.IsFragment() && a.FindStripe(id) != nil
+		a.check(!isNamed && !isIndexedFragment && (isCoded || id.GetGeneration() < a.GetFloor()),
 			"blob %s is in the deletion log, but is in use or above the floor", id)
 	}
 	for partition := range model.PartitionID(a.MapHeader.PartitionCount) {

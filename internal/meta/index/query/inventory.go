@@ -14,8 +14,10 @@ import (
 // maxInventoryCount bounds a page of blobs or manifests.
 const maxInventoryCount = 1 << 14
 
+// checkPartition accepts a slot that the map lacks, whose fragments a disk may have after a restore.
 func (v *View) checkPartition(partition model.PartitionID) error {
-	if !v.PlacementMap.HasPartition(partition) {
+	isSlot := partition.IsSlot() && partition < model.GroupID(model.MaxGroupCount).GetSlotPartition(0)
+	if !isSlot && !v.PlacementMap.HasPartition(partition) {
 		return model.Errorf(model.CodeInvalidArgument, "the partition is %d, expected less than %d",
 			partition, v.PlacementMap.GetPartitionCount())
 	}
@@ -36,9 +38,7 @@ func (v *View) readPartition(query *indexquery.PartitionQuery) (*indexquery.Part
 		page.DigestBefore = v.ReadDigestBefore(query.Partition, query.From)
 	}
 	limit := min(query.Limit, maxInventoryCount)
-	end := rows.ComputePrefixEnd(rows.EncodeBlobPrefix(query.Partition))
-	for key, value := range v.ScanRange(rows.EncodeBlobKey(query.Partition, query.From), end) {
-		blob := v.DecodeBlob(key, value)
+	for blob := range v.ScanBlobs(query.Partition, query.From) {
 		if len(page.Blobs) >= limit {
 			page.Next = new(blob.ID)
 			break

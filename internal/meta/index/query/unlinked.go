@@ -34,7 +34,9 @@ func (v *View) readUnlinkedBlobs(query *indexquery.UnlinkedBlobsQuery) (*indexqu
 			case rows.TablePart:
 				page.Blobs = append(page.Blobs, rows.DecodeRecord[model.Part](&v.Reader, value).Blobs...)
 			default:
-				page.Blobs = append(page.Blobs, rows.DecodeRecord[rows.PendingDeletion](&v.Reader, value).Blobs...)
+				isStripe := func(blob model.BlobRef) bool { return blob.ID.IsFragment() }
+				pending := rows.DecodeRecord[rows.PendingDeletion](&v.Reader, value).Blobs
+				page.Blobs = append(page.Blobs, slices.DeleteFunc(pending, isStripe)...)
 				upload = 0
 			}
 			for len(page.Uploads) < len(page.Blobs) {

@@ -83,6 +83,10 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 		result.Map = v.PlacementMap.DeltaSince(*query.MapSince)
 	case query.Partition != nil:
 		result.Partition, err = v.readPartition(query.Partition)
+	case len(query.Stripes) > 0:
+		result.Stripes, err = v.readStripes(query.Stripes)
+	case query.Coding != nil:
+		result.Coding = v.readCodingQueue(query.Coding)
 	case query.Deletions != nil:
 		result.Deletions, err = v.readDeletions(query.Deletions)
 	case query.Manifests != nil:

@@ -33,6 +33,12 @@ func (r *DigestRow) Includes(id model.BlobID) bool {
 // between that ID and the row's open generation.
 func (r *Reader) ReadDigestBefore(partition model.PartitionID, end model.BlobID) model.Digest {
 	row := r.DecodeDigestRow(r.Get(TableDigest.EncodeNumber(uint64(partition))))
+	if partition.IsSlot() { // Its row has no open generation.
+		for fragment := range r.ScanBlobs(partition, end) {
+			row.Digest.Remove(fragment.ID, fragment.Size)
+		}
+		return row.Digest
+	}
 	rowEnd := ComputePrefixEnd(EncodeBlobPrefix(partition))
 	if row.IsOpen {
 		rowEnd = EncodeBlobKey(partition, model.FirstBlobID(row.OpenGeneration))

@@ -41,6 +41,13 @@ const (
 	// TableSharedBlobs counts the further versions that have the same blobs, by the ID of the first blob.
 	TableSharedBlobs Table = 'l'
 
+	// TableCodingQueue has the blobs that await a stripe, by size. TableLocation has the stripe ID of each coded blob.
+	TableCodingQueue Table = 'Q'
+	TableLocation    Table = 'O'
+	TableStripe      Table = 'T'
+	// TableDamagedStripe names the stripes that are to be rewritten or purged, oldest first.
+	TableDamagedStripe Table = 'w'
+
 	TableRecoveryChain Table = 'F'
 	// TableSegmentBlob has the blobs of the recovery log's segments, by the index of their last entry.
 	TableSegmentBlob Table = 'W'
@@ -182,6 +189,10 @@ func EncodeBlobKey(partition model.PartitionID, id model.BlobID) []byte {
 // EncodeDeletionKey returns a key of TableDeletion.
 func EncodeDeletionKey(generation model.Generation, partition model.PartitionID, id model.BlobID) []byte {
 	key := TableDeletion.allocateKey(uint64(generation), 2+blobIDSize)
+	if partition.IsSlot() {
+		// No ID in the ring's last partition begins with this third byte.
+		return append(binary.BigEndian.AppendUint32(append(key, 0xff, 0xff, 0xff), uint32(partition)), id[:]...)
+	}
 	return append(binary.BigEndian.AppendUint16(key, uint16(partition)), id[:]...)
 }
 

@@ -95,6 +95,9 @@ type Header struct {
 
 	model.ClusterClock
 	ChangeLogs [change.LogCount]ChangeLogState `cbor:"582,keyasint,omitzero"`
+	Coding     indexquery.CodingCounts         `cbor:"818,keyasint,omitzero"`
+	// CodedBelow exceeds the generation of every blob that has entered a stripe.
+	CodedBelow model.Generation `cbor:"819,keyasint,omitempty"`
 }
 
 // LimitByClusterTime returns timestamp, but from model.Format5 on at most the cluster time.
