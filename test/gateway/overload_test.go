@@ -25,6 +25,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/ops/devcluster"
 	"photostore/test/harness"
 )
@@ -56,15 +57,38 @@ func requireResponse(t *testing.T, connection net.Conn) *http.Response {
 	return response
 }
 
+// trickleInterval is well below the 60 s after which the gateway disconnects a silent client. On a loaded machine,
+// starting the other transfers of a test can take longer than that.
+const trickleInterval = 10 * time.Second
+
+// startTrickle calls transferBytes every trickleInterval, until stop is called or the test ends.
+func startTrickle(t *testing.T, transferBytes func()) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var trickle sync.WaitGroup
+	trickle.Go(func() {
+		for wait.Sleep(ctx, trickleInterval) == nil {
+			transferBytes()
+		}
+	})
+	return func() {
+		cancel()
+		trickle.Wait()
+	}
+}
+
 // startDownload returns once the header has arrived. finish receives and checks the body.
 func startDownload(t *testing.T, request *http.Request, expected []byte) (finish func()) {
 	connection := dialAsPhone(t, request.URL.Host)
 	require.NoError(t, request.Write(connection))
-	response := requireResponse(t, connection) //nolint:bodyclose // The connection is closed.
+	response := requireResponse(t, connection)
+	var received bytes.Buffer
+	// A read of the whole receive buffer opens the window. A failure repeats itself in finish.
+	stopTrickle := startTrickle(t, func() { _, _ = io.CopyN(&received, response.Body, 64<<10) })
 	return func() {
-		received, err := io.ReadAll(response.Body)
+		stopTrickle()
+		_, err := received.ReadFrom(response.Body)
 		require.NoError(t, err)
-		require.True(t, bytes.Equal(expected, received))
+		require.True(t, bytes.Equal(expected, received.Bytes()))
 	}
 }
 
@@ -79,7 +103,12 @@ func startUpload(t *testing.T, request *http.Request, content []byte, isChunked 
 	_, err := fmt.Fprintf(connection, "PUT %s HTTP/1.1\r\nHost: %s\r\n%s%s",
 		request.URL.RequestURI(), request.URL.Host, framing, content[:split])
 	require.NoError(t, err)
+	stopTrickle := startTrickle(t, func() {
+		count, _ := connection.Write(content[split : split+1]) // A failure repeats itself in finish.
+		split += count
+	})
 	return func() {
+		stopTrickle()
 		_, err := fmt.Fprintf(connection, "%s%s", content[split:], trailer)
 		require.NoError(t, err)
 		response := requireResponse(t, connection)
