@@ -32,6 +32,8 @@ type loadedTask struct {
 	limits *laneLimits
 	// wasInterrupted means that an earlier process may have sent a write for the task.
 	wasInterrupted bool
+	// isOvertaking means that the task stays in the queue; see runOvertaking.
+	isOvertaking bool
 }
 
 // keyTable gives each key one worker at a time. The zero value is empty.
@@ -44,16 +46,29 @@ type keyTable struct {
 	syncedSequences map[objectName]uint64
 }
 
-// addTask reports whether the key needs a worker.
-func (t *keyTable) addTask(added loadedTask) bool {
+// claimKey makes the caller the key's worker, unless it has one.
+func (t *keyTable) claimKey(name objectName) (syncedSequence uint64, isClaimed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if _, hasWorker := t.waiting[name]; hasWorker {
+		return 0, false
+	}
 	if t.waiting == nil {
 		t.waiting = map[objectName][]loadedTask{}
 	}
+	t.waiting[name] = nil
+	return t.syncedSequences[name], true
+}
+
+// addTask reports false, and adds nothing, if the key has no worker.
+func (t *keyTable) addTask(added loadedTask) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	tasks, hasWorker := t.waiting[added.Name]
-	t.waiting[added.Name] = append(tasks, added)
-	return !hasWorker
+	if hasWorker {
+		t.waiting[added.Name] = append(tasks, added)
+	}
+	return hasWorker
 }
 
 // takeTasks is called by the key's worker, which must end if it gets none.
@@ -82,18 +97,7 @@ func (m *mirror) dispatchTasks(ctx context.Context, group *errgroup.Group, selec
 		workerCount, byteCount = max(1, workerCount/backgroundDivisor), byteCount/backgroundDivisor
 	}
 	limits := &laneLimits{tasks: semaphore.NewWeighted(maxLoadedTasks), bytes: semaphore.NewWeighted(byteCount)}
-	names := make(chan objectName)
-	defer close(names)
-	for range workerCount {
-		group.Go(func() error {
-			for name := range names {
-				if err := m.serveKey(ctx, name); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
+	workers := semaphore.NewWeighted(workerCount)
 	startedAt := uint64(time.Now().UnixMilli())
 	for loadedCount := 0; ; {
 		tasks, err := m.awaitTasks(ctx, selected)
@@ -110,16 +114,34 @@ func (m *mirror) dispatchTasks(ctx context.Context, group *errgroup.Group, selec
 				wasInterrupted = false // No earlier process has loaded it.
 			}
 			loadedCount++
-			if !m.keys.addTask(loadedTask{stored, limits, wasInterrupted}) {
-				continue
-			}
-			select {
-			case names <- stored.Name:
-			case <-ctx.Done():
-				return ctx.Err()
+			loaded := loadedTask{storedTask: stored, limits: limits, wasInterrupted: wasInterrupted}
+			if err := m.assignTask(ctx, group, workers, loaded); err != nil {
+				return err
 			}
 		}
 	}
+}
+
+// assignTask gives a task to its key's worker, or waits for a new one. Until then, another lane can serve the key.
+func (m *mirror) assignTask(
+	ctx context.Context, group *errgroup.Group, workers *semaphore.Weighted, loaded loadedTask,
+) error {
+	for !m.keys.addTask(loaded) {
+		if err := workers.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		if _, isClaimed := m.keys.claimKey(loaded.Name); !isClaimed {
+			workers.Release(1)
+			continue
+		}
+		m.keys.addTask(loaded)
+		group.Go(func() error {
+			defer workers.Release(1)
+			return m.serveKey(ctx, loaded.Name)
+		})
+		break
+	}
+	return nil
 }
 
 func (m *mirror) awaitTasks(ctx context.Context, selected lane) ([]storedTask, error) {

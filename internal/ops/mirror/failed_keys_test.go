@@ -3,14 +3,11 @@ package mirror
 import (
 	"fmt"
 	"log/slog"
-	"maps"
 	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"photostore/test/knownbug"
 
 	"github.com/stretchr/testify/require"
 )
@@ -126,25 +123,26 @@ func TestLagCoversAnOverloadedRetryAfterAnotherError(t *testing.T) {
 	})
 }
 
-// The uploads that wait for space occupy every worker of laneChanges, and a later delete stays in the queue.
-func TestKnownBugDeleteFreesAFullDestinationBehindWaitingUploads(t *testing.T) {
+// The uploads that wait for space occupy every worker of laneChanges, and further ones precede the delete in the queue.
+func TestDeleteFreesAFullDestinationBehindWaitingUploads(t *testing.T) {
 	t.Parallel()
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		s, m, stop := startMockMirror(t, 0)
-		defer stop()
-		s.changeAndWait("obsolete", "content")
-		s.runLocked(func() { s.interceptRequest = s.refuseUploadBesideObsoleteObject })
-		for index := range m.Concurrency {
-			s.changeAndWait(fmt.Sprint("photo-", index), "content")
-		}
-		s.changeAndWait("obsolete", "")
-		time.Sleep(10 * time.Minute)
-		s.runLocked(func() {
-			if !maps.Equal(s.source, s.destination) {
-				violation = fmt.Errorf("the destination has %v, expected %v", s.destination, s.source)
+	for _, queuedCount := range []int{0, takenTaskCount + 10} {
+		synctest.Test(t, func(t *testing.T) {
+			s, m, stop := startMockMirror(t, 0)
+			defer stop()
+			s.changeAndWait("obsolete", "content")
+			s.runLocked(func() { s.interceptRequest = s.refuseUploadBesideObsoleteObject })
+			for index := range m.Concurrency + queuedCount {
+				s.changeAndWait(fmt.Sprint("photo-", index), "content")
 			}
+			s.changeAndWait("obsolete", "")
+			time.Sleep(time.Minute)
+			s.runLocked(func() {
+				require.Equal(t, s.source, s.destination)
+				require.Zero(t, s.report.FailedCount)
+			})
+			_, counts := m.queue.getState()
+			require.Zero(t, counts.TaskCounts[laneChanges])
 		})
-	})
-	knownbug.ExpectFailure(t, violation)
+	}
 }

@@ -90,6 +90,8 @@ type mirror struct {
 	destination *destination
 	keys        keyTable
 	transfers   transferLimiter
+	// overloadedWorkerCount counts the workers whose key has met a full or overloaded destination.
+	overloadedWorkerCount atomic.Int64
 	// inheritedSequence is the sequence number of the last task that an earlier process has added.
 	inheritedSequence uint64
 	// historyStart is model.Settings.Format4UpgradedAt.
@@ -143,6 +145,7 @@ func (m *mirror) run(ctx context.Context) (err error) {
 		group.Go(func() error { return m.runReports(groupCtx) })
 		group.Go(func() error { return m.runErasure(groupCtx) })
 		group.Go(func() error { return m.runTargetChecks(groupCtx) })
+		group.Go(func() error { return m.runOvertaking(groupCtx, group) })
 		for selected := range laneCount {
 			group.Go(func() error { return m.dispatchTasks(groupCtx, group, selected) })
 		}

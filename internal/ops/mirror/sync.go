@@ -81,6 +81,8 @@ type keySync struct {
 	hasUploadedDuringHold bool
 	// mayContinueScan means that one of the tasks is from laneScan or laneRetries.
 	mayContinueScan bool
+	// isOvertaking is that of the only task.
+	isOvertaking bool
 	// changedAfter and countsInLag are the fields of the retry.
 	changedAfter int64
 	countsInLag  bool
@@ -90,7 +92,7 @@ type keySync struct {
 // if ctx ends or the queue fails.
 func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequence uint64) error {
 	s := keySync{mirror: m, name: tasks[0].Name, bytes: tasks[0].limits.bytes, ifAbsent: true, continuesDeletion: true}
-	s.overwrittenAfter = math.MaxInt64
+	s.overwrittenAfter, s.isOvertaking, s.mayBeEqual = math.MaxInt64, tasks[0].isOvertaking, tasks[0].isOvertaking
 	isNeeded, failureCount := false, 0
 	for _, loaded := range tasks {
 		s.mayHaveLateWrite = s.mayHaveLateWrite || loaded.wasInterrupted || loaded.MayHaveLateWrite
@@ -132,7 +134,9 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 	}
 	return m.queue.updateTasks(func(u *update) {
 		for _, finished := range tasks {
-			u.removeTask(finished.storedTask)
+			if !finished.isOvertaking {
+				u.removeTask(finished.storedTask)
+			}
 		}
 		s.addFollowingTasks(u, result, err, failureCount)
 	})
@@ -184,6 +188,12 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 // runAttempts waits out an outage of either store, so that an outage does not rewrite the queue.
 func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 	var backoff wait.Backoff
+	var isOverloaded bool
+	defer func() {
+		if isOverloaded {
+			s.overloadedWorkerCount.Add(-1)
+		}
+	}()
 	for attempt := 1; ; attempt++ {
 		before, _ := s.queue.getState()
 		result, err := s.attemptSync(ctx)
@@ -212,6 +222,14 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 		if stored, counts := s.queue.getState(); stored.HoldReason == "" && counts.TaskCounts[laneHeld] > 0 &&
 			s.existsAtSource && isOverload(err) {
 			return result, err
+		}
+		// An overtaking task must not wait for space itself.
+		if s.isOvertaking && s.existsAtSource {
+			return result, err
+		}
+		if !isOverloaded && isOverload(err) {
+			isOverloaded = true
+			s.overloadedWorkerCount.Add(1)
 		}
 		s.mayBeEqual = true
 		_ = wait.Sleep(ctx, backoff.Advance(minRetryDelay, maxAttemptDelay)) // The next attempt reports the end of ctx.
