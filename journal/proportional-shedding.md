@@ -1,6 +1,6 @@
 # Shedding reads and writes in proportion
 
-This supersedes the bound of [bytes-in-flight.md](bytes-in-flight.md), which never fell.
+This supersedes the bound of [bytes-in-flight.md](bytes-in-flight.md), which never fell. Reads [no longer wait behind writes](fair-shares.md#reads-and-stalled-writes).
 
 ## Problem
 

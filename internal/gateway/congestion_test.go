@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"context"
-	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,18 +10,21 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"golang.org/x/sys/unix"
 
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/gateway/dataclient"
-	"photostore/test/knownbug"
 )
 
 const testPhotoSize = 2 << 20
 
+func listNoSenders() []*unix.TCPInfo { return nil }
+
 // runCongestionControl passes check a function that sends a photo, and returns once deliver has.
 func runCongestionControl(
-	t *testing.T, measureLoss func() rpc.Loss, check func(t *testing.T, sendPhoto func(deliver func()) error),
+	t *testing.T, measureLoss func() rpc.Loss, listSenders func() []*unix.TCPInfo,
+	check func(t *testing.T, sendPhoto func(deliver func()) error),
 ) {
 	synctest.Test(t, func(t *testing.T) {
 		var isIdle atomic.Bool
@@ -30,7 +33,7 @@ func runCongestionControl(
 				return rpc.Loss{}
 			}
 			return measureLoss()
-		}}
+		}, listSenders: listSenders}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go wait.Repeat(ctx, lossInterval, control.checkLoss)
@@ -62,7 +65,7 @@ func offerRequests(perSecond int, duration time.Duration, sendRequest func(elaps
 
 func TestCongestedLinkCarriesFewResponsesAtATimeAndStaysBusy(t *testing.T) {
 	heavyLoss := func() rpc.Loss { return rpc.Loss{SentBytes: 10 << 20, RetransmittedBytes: 1 << 20} }
-	runCongestionControl(t, heavyLoss, func(t *testing.T, sendPhoto func(func()) error) {
+	runCongestionControl(t, heavyLoss, listNoSenders, func(t *testing.T, sendPhoto func(func()) error) {
 		const photosPerSecond, seconds = 100, 10
 		wire := make(chan struct{}, 1)
 		var deliveredCount atomic.Int32
@@ -92,7 +95,7 @@ func TestSlowClientsAreNotLimitedWithoutHeavyLoss(t *testing.T) {
 				return rpc.Loss{SentBytes: 10 << 20, RetransmittedBytes: 1 << 20}
 			}
 			return loss
-		}, func(t *testing.T, sendPhoto func(func()) error) {
+		}, listNoSenders, func(t *testing.T, sendPhoto func(func()) error) {
 			offerRequests(100, 10*time.Second, func(elapsed time.Duration) {
 				arrivedAt := time.Now()
 				assert.NoError(t, sendPhoto(func() {
@@ -107,22 +110,33 @@ func TestSlowClientsAreNotLimitedWithoutHeavyLoss(t *testing.T) {
 }
 
 // measureLongestDelivery offers five times the capacity of a link that drops nothing. With hasPeerTraffic, the
-// connections to other nodes see the wait of the photo that last left the link's queue.
+// connections to other nodes see the wait of the photo that last left the link's queue. Otherwise only the
+// clients' connections do.
 func measureLongestDelivery(t *testing.T, hasPeerTraffic bool) (longestDelivery time.Duration) {
-	var queueDelay atomic.Int64
+	var queueDelay, senderCount atomic.Int64
+	listSenders := func() []*unix.TCPInfo {
+		if hasPeerTraffic {
+			return nil
+		}
+		sender := &unix.TCPInfo{Rtt: uint32(time.Duration(queueDelay.Load()).Microseconds())}
+		return slices.Repeat([]*unix.TCPInfo{sender}, int(senderCount.Load()))
+	}
 	measureLoss := func() rpc.Loss {
+		if !hasPeerTraffic {
+			return rpc.Loss{}
+		}
 		return rpc.Loss{SentBytes: 10 << 20, QueueDelay: time.Duration(queueDelay.Load())}
 	}
-	runCongestionControl(t, measureLoss, func(_ *testing.T, sendPhoto func(func()) error) {
+	runCongestionControl(t, measureLoss, listSenders, func(_ *testing.T, sendPhoto func(func()) error) {
 		const photosPerSecond = 100
 		wire := make(chan struct{}, 1)
 		offerRequests(5*photosPerSecond, 4*time.Second, func(time.Duration) {
 			_ = sendPhoto(func() {
 				admittedAt := time.Now()
+				senderCount.Add(1)
+				defer senderCount.Add(-1)
 				wire <- struct{}{}
-				if hasPeerTraffic {
-					queueDelay.Store(int64(time.Since(admittedAt)))
-				}
+				queueDelay.Store(int64(time.Since(admittedAt)))
 				time.Sleep(time.Second / photosPerSecond)
 				longestDelivery = max(longestDelivery, time.Since(admittedAt))
 				<-wire
@@ -137,7 +151,7 @@ func TestLinkThatQueuesWithoutLossIsBounded(t *testing.T) {
 }
 
 func TestDelayedAcknowledgementsAreNoCongestion(t *testing.T) {
-	control := &congestionControl{measureLoss: func() rpc.Loss {
+	control := &congestionControl{listSenders: listNoSenders, measureLoss: func() rpc.Loss {
 		return rpc.Loss{SentBytes: 1 << 10, QueueDelay: 45 * time.Millisecond}
 	}}
 	assert.False(t, control.isActive())
@@ -145,10 +159,20 @@ func TestDelayedAcknowledgementsAreNoCongestion(t *testing.T) {
 	assert.False(t, control.isActive())
 }
 
-func TestKnownBugLinkWithOnlyCachedDownloadsIsNotBounded(t *testing.T) {
-	var violation error
-	if longestDelivery := measureLongestDelivery(t, false); longestDelivery >= time.Second {
-		violation = fmt.Errorf("an admitted photo took %s, expected less than 1s", longestDelivery)
+func TestLinkWithOnlyCachedDownloadsIsBounded(t *testing.T) {
+	assert.Less(t, measureLongestDelivery(t, false), time.Second)
+}
+
+func TestOnlyDelayOrLossOfMostClientsIsACongestion(t *testing.T) {
+	healthy := &unix.TCPInfo{Rtt: 300_000, Min_rtt: 290_000}
+	queueing, recovering := &unix.TCPInfo{Rtt: 300_000, Min_rtt: 1000}, &unix.TCPInfo{Ca_state: tcpRecoveryState}
+	listSenders := func(healthyCount, otherCount int, other *unix.TCPInfo) []*unix.TCPInfo {
+		return append(slices.Repeat([]*unix.TCPInfo{healthy}, healthyCount),
+			slices.Repeat([]*unix.TCPInfo{other}, otherCount)...)
 	}
-	knownbug.ExpectFailure(t, violation)
+	assert.True(t, hasCommonCongestion(listSenders(5, 95, queueing)))
+	assert.True(t, hasCommonCongestion(listSenders(40, 60, recovering)))
+	assert.False(t, hasCommonCongestion(listSenders(20, 80, queueing)))
+	assert.False(t, hasCommonCongestion(listSenders(60, 40, recovering)))
+	assert.False(t, hasCommonCongestion(listSenders(0, minSenderCount-1, queueing)))
 }

@@ -59,13 +59,14 @@ func Run(ctx context.Context, config Config) error {
 		Maps: metadata, Transport: metadata.GetTransport(), Keys: keys, Link: s3Server.link,
 		CacheBytes: config.Memory.CacheBytes, Zone: config.Zone, Metrics: config.Metrics,
 	})
-	store := objects.NewStore(metadata, blobs, keys, s3Server.memory)
+	index := tracedIndex{metadata}
+	store := objects.NewStore(index, tracedBlobs{blobs}, keys, s3Server.memory)
 	defer store.Close()
 	requestLog := requestlog.New(config.RequestLog, config.Name, config.Logger, config.Metrics)
 	defer requestLog.Close()
 	handler := s3.NewHandler(s3.Config{
-		Index: metadata, Objects: store, Domain: config.Domain, RequestLog: requestLog, LogsReads: config.LogsReads,
-		Logger: config.Logger, Metrics: config.Metrics,
+		Index: index, Objects: store, Domain: config.Domain, RequestLog: requestLog, LogsReads: config.LogsReads,
+		RecordRefusals: s3Server.metrics.newRefusalRecorder("index"), Logger: config.Logger, Metrics: config.Metrics,
 	})
 	s3Server.handler, s3Server.reportSchedulingDelay = handler, metadata.SetSchedulingDelay
 	s3Server.congestion.measureLoss = metadata.GetTransport().MeasureLoss

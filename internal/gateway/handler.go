@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/httpserver"
 	"photostore/internal/gateway/proxy"
+	"photostore/internal/gateway/requesttrace"
 	"photostore/internal/gateway/s3"
 	"photostore/internal/gateway/spool"
 )
@@ -43,7 +45,7 @@ func (s *server) newConnectionContext(accepted net.Conn) context.Context {
 	socket.receive.isAfterHandshake = isEncrypted
 	socket.admission.ComputeName = func() string { return s.handler.IdentifyRequest(socket.request) }
 	ctx := admission.WithRequest(spool.WithOutput(socket.ctx, socket), &socket.admission)
-	return context.WithValue(ctx, socketKey{}, socket)
+	return context.WithValue(requesttrace.WithTrace(ctx, &socket.trace), socketKey{}, socket)
 }
 
 // ServeHTTP admits a request and passes it to the S3 handler.
@@ -62,14 +64,8 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
 	socket.beginRequest(request)
-	defer func() {
-		now := s.clock.getUptime()
-		socket.endRequest(now)
-		if socket.skipsBody {
-			httpserver.SkipBody(writer)
-		}
-		s.metrics.recordExchange(request.Method, httpserver.Summarize(writer), now-startedAt)
-	}()
+	socket.admission.Begin(s.shares, !isRead)
+	defer s.finishRequest(writer, socket, startedAt)
 	if s.isDraining.Load() || s.sockets.isFullOfTransfers.Load() {
 		writer.Header().Set("Connection", "close")
 	}
@@ -99,6 +95,24 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	s.handler.ServeRequest(writer, request, client)
 	if socket.FlushSpool() != nil {
 		panic(http.ErrAbortHandler)
+	}
+}
+
+func (s *server) finishRequest(writer http.ResponseWriter, socket *clientSocket, startedAt uptime) {
+	now, method := s.clock.getUptime(), socket.request.Method
+	storeTime := now - startedAt - socket.trace.GetDuration(requesttrace.Client)
+	socket.admission.End(s.clock.origin.Add(startedAt), storeTime)
+	socket.endRequest(now)
+	// Discarding the bodies of a flood would take what its refusal has saved.
+	if socket.skipsBody || socket.admission.HasExceededShare() {
+		httpserver.SkipBody(writer)
+	}
+	summary, accessKey := httpserver.Summarize(writer), cmp.Or(socket.admission.Name, admission.Unverified)
+	s.metrics.recordExchange(method, summary, now-startedAt)
+	socket.usage = s.usage.getCounters(usageLabels{accessKey, socket.trace.Subject.Bucket}, socket.usage)
+	socket.usage.recordExchange(summary)
+	if isSlowRequest(storeTime, summary) {
+		s.slowLog.logRequest(&socket.trace, accessKey, summary, now-startedAt)
 	}
 }
 

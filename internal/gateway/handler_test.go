@@ -16,7 +16,7 @@ import (
 func TestForgedRequestAfterAVerifiedOneDoesNotEnterItsQueue(t *testing.T) {
 	gateway := startServer(t, Config{}, func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.WriteString(writer, request.Context().Value(socketKey{}).(*clientSocket).admission.ComputeName())
-		admission.RecordAccessKey(request.Context(), "VICTIM")
+		admission.RecordName(request.Context(), "VICTIM")
 	})
 	client := gateway.sendText(t, "")
 	for range 2 {

@@ -50,6 +50,7 @@ type server struct {
 	clock               clock
 	sockets             *socketTable
 	readGate, writeGate *admission.Gate
+	shares              *admission.Shares
 	memory              *objects.Memory
 	link                *dataclient.Link
 	pacer               *transferPacer
@@ -58,6 +59,8 @@ type server struct {
 	suspensions         suspensionDetector
 	// reportSchedulingDelay does not block.
 	reportSchedulingDelay func(time.Duration)
+	usage                 *usageMetrics
+	slowLog               *slowRequestLog
 	metrics               *serverMetrics
 	health                healthEndpoint
 	isDraining            atomic.Bool
@@ -90,12 +93,15 @@ func newServer(config Config, spoolFile *spool.File) *server {
 		})
 	}
 	s.readGate, s.writeGate = newRequestGate("reads", readTargetDelay), newRequestGate("writes", writeTargetDelay)
+	s.shares = admission.NewShares(runtime.GOMAXPROCS(0), s.metrics.newRefusalRecorder("share"))
+	s.usage, s.slowLog = newUsageMetrics(config.Metrics), newSlowRequestLog(config.Logger)
 	s.memory = objects.NewMemory(config.Memory.TransferBytes, spoolFile, s.metrics.newRefusalRecorder("memory"))
 	s.memory.SetTransferCheck(s.admitTransfer)
 	s.pacer = newTransferPacer(
 		runtime.GOMAXPROCS(0), s.saturation.isSaturated.Load, s.metrics.newRefusalRecorder("cpu"))
 	s.link = dataclient.NewLink(config.Memory.TransferBytes, s.metrics.newRefusalRecorder("link"))
 	s.congestion.link, s.congestion.measureLoss = s.link, func() rpc.Loss { return rpc.Loss{} }
+	s.congestion.listSenders = s.sockets.listSenders
 	return s
 }
 
@@ -114,6 +120,9 @@ func (s *server) serveUntilDrained(ctx context.Context) {
 	}
 	workers.Go(func() { s.pacer.runRounds(workerCtx) })
 	workers.Go(func() { wait.Repeat(workerCtx, lossInterval, s.congestion.checkLoss) })
+	workers.Go(func() {
+		wait.Repeat(workerCtx, admission.AdjustInterval, func() { s.shares.AdjustWindows(time.Now()) })
+	})
 	workers.Go(func() { s.runConnectionScan(workerCtx) })
 	workers.Go(func() {
 		err := s.saturation.runProbes(workerCtx, s.clock, s.reportSchedulingDelay)

@@ -14,6 +14,7 @@ import (
 
 	"photostore/internal/base/rawsocket"
 	"photostore/internal/gateway/admission"
+	"photostore/internal/gateway/requesttrace"
 	"photostore/internal/gateway/spool"
 )
 
@@ -52,6 +53,9 @@ type clientSocket struct {
 	// The remaining fields belong to the current request.
 	request   *http.Request
 	admission admission.Request
+	trace     requesttrace.Trace
+	// usage has the counters of the last request, which the next one usually shares.
+	usage *usageCounters
 	// skipsBody is set after a refusal for lack of bandwidth, which the refused body must not use either.
 	skipsBody bool
 	// requester is nil unless the request is a mutation.
@@ -61,7 +65,8 @@ type clientSocket struct {
 }
 
 func (s *clientSocket) beginRequest(request *http.Request) {
-	s.request, s.admission.Name, s.skipsBody = request, "", false
+	s.request, s.skipsBody = request, false
+	s.trace.Reset()
 	s.receive.isBetweenRequests, s.receive.isAfterHandshake = false, false
 	s.readWait.resetWait()
 	s.writeWait.resetWait()
@@ -72,7 +77,6 @@ func (s *clientSocket) beginRequest(request *http.Request) {
 
 // endRequest discards what has not been flushed, which is only the case if the handler panicked.
 func (s *clientSocket) endRequest(now uptime) {
-	s.admission.Slot.SetPermit(admission.Permit{}, true)
 	s.spooled.Close()
 	s.request, s.requester, s.spooled = nil, nil, nil
 	s.receive.isBetweenRequests = true
@@ -95,7 +99,9 @@ func (s *clientSocket) Read(data []byte) (int, error) {
 	startedAt := s.table.clock.getUptime()
 	s.readWait.beginWait(startedAt)
 	count, err := s.receiveBytes(data, startedAt)
-	s.readWait.endWait(s.table.clock.getUptime(), count)
+	endedAt := s.table.clock.getUptime()
+	s.readWait.endWait(endedAt, count)
+	s.trace.RecordDuration(requesttrace.Client, endedAt-startedAt)
 	if s.requester != nil {
 		s.requester.recordRead(count, startedAt)
 	}
@@ -137,9 +143,12 @@ func (s *clientSocket) Write(data []byte) (writtenSize int, err error) {
 func (s *clientSocket) sendBytes(data []byte) (sentSize int, err error) {
 	for sentSize < len(data) && err == nil && s.spooled == nil {
 		var count int
-		s.writeWait.beginWait(s.table.clock.getUptime())
+		startedAt := s.table.clock.getUptime()
+		s.writeWait.beginWait(startedAt)
 		count, err = s.Conn.Write(data[sentSize:min(len(data), sentSize+spool.ProgressSize)])
-		wait := s.writeWait.endWait(s.table.clock.getUptime(), count)
+		endedAt := s.table.clock.getUptime()
+		wait := s.writeWait.endWait(endedAt, count)
+		s.trace.RecordDuration(requesttrace.Client, endedAt-startedAt)
 		sentSize += count
 		if !errors.Is(err, os.ErrDeadlineExceeded) || !s.isInterrupted.Load() {
 			continue

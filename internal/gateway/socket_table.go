@@ -164,6 +164,9 @@ func (t *socketTable) inspectSockets(now uptime, shouldSpool bool) (waiting []wa
 				open.interruptWrite()
 			}
 		}
+		if isInRequest && wait >= spool.SlowWait {
+			open.admission.ReleaseCost()
+		}
 		if isInRequest && wait > 0 {
 			transferBytes += connectionBytes + memory.recordBufferSize
 		}

@@ -1,11 +1,11 @@
-# Overload is not always shed as intended (open)
+# Overload was not always shed as intended
 
 **Found by** the developers' measurements of overload, and the review of release 0.3.0. None of these loses data or gives a wrong answer.
 
 | How it shows | Cause | Test |
 |---|---|---|
-| Most of a saturated core's refusals come after 4 to 8 s | It refuses one request for every 16 answers, and the others wait for the longest time | `TestKnownBugSaturatedGateRefusesAnOverloadLate` |
-| A link that carries only cached downloads is not bounded | Both signals, loss and [delay](link-queues-without-loss.md), need traffic to two other nodes | `TestKnownBugLinkWithOnlyCachedDownloadsIsNotBounded` |
+| Most of a saturated core's refusals come after 4 to 8 s | It refuses one request for every 16 answers, and the others wait for the longest time | `TestSaturatedGateRefusesALargeOverloadSoon` |
+| A link that carries only cached downloads is not bounded | Both signals, loss and [delay](link-queues-without-loss.md), need traffic to two other nodes | `TestLinkWithOnlyCachedDownloadsIsBounded` |
 | Slow transfers time out, and new ones get 503, while the spool's disk stalls | A write to the spool has no timeout, and its transfer keeps its memory meanwhile | None: it is a documented limit |
 
 [Refusals of a draining backlog](draining-backlog-refused.md) are fixed.
@@ -13,7 +13,18 @@
 **Failed attempt at the late refusals.** During an overload, the gate also refused every request that had waited for 2 s. The median refusal then came within 2 s, but
 `TestSaturatedProcessKeepsGoodputAndPacesItsRefusals` failed for all 16 seeds, with 25 to 29 times the early refusals that it allows (17,526 against 677, for example).
 The two requirements conflict: at one refusal for 16 answers, under half of a lasting excess above 12.5% can be refused early.
-The pacing stays, because a refusal costs up to two thirds of an answer and frees its connection for a retry.
+A refusal costs up to two thirds of an answer and frees its connection for a retry.
+
+**Fix of the late refusals.** That attempt was judged by the wrong measure: the count of refusals in an open loop, where they cost nothing. What bounds their cost is the number of connections,
+each of which can be refused once for each wait. During an overload, the wait is now at most 1.5 s, and the pace still governs the quicker refusals. The model of one core with 1,000 connections,
+in which refusals do cost, keeps 90% of its goodput. A burst keeps its 8 s, since it begins no overload.
+
+**Fix of the cached downloads.** Each check also samples up to 128 client connections. The link is congested if at least 32 have bytes in flight, and nine tenths of those queue for 100 ms or
+more than half are repairing a loss. Poor networks of single clients reach neither share. Only the model of `congestion_test.go` has checked this, and no real link.
+
+**The test of slow transfers** failed again on loaded machines. On one core with 60 busy loops it failed with 400 `RequestTimeout`: starting its 160 transfers took over a minute, so the first
+uploads had been silent for longer than the gateway allows. Its clients now move a few bytes every 10 s. The search also found that the gate of the transfer memory counted as one of
+requests. It refused even a single transfer after 2 s, which can explain the 503 below with a stall of only 3 s. It now waits for 8 s, unless more than 32 transfers do.
 
 **The stalled spool** also explains one failure of `TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed` on a loaded machine: freezing the spool's file system for 11 s
 gave the same 503. The test spools more than its cgroup can cache, so it depended on the disk. Making it wait for free memory before each transfer

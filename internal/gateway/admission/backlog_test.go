@@ -52,6 +52,13 @@ func offerToSaturatedGate(t *testing.T, phases ...loadPhase) (refusedWaits []tim
 	return refusedWaits
 }
 
+func TestSaturatedGateRefusesALargeOverloadSoon(t *testing.T) {
+	for _, factor := range []float64{1.3, 3} {
+		waits := offerToSaturatedGate(t, loadPhase{factor, 2 * MaxWait})
+		assert.LessOrEqual(t, waits[len(waits)*9/10], stallTimeout, "factor %g", factor)
+	}
+}
+
 func TestSaturatedGateRefusesNothingBelowItsCapacity(t *testing.T) {
 	// The mean load is 91% of the capacity.
 	refusedCount := len(offerToSaturatedGate(t, loadPhase{2, 300 * time.Millisecond}, loadPhase{0.9, 20 * time.Second}))

@@ -9,11 +9,14 @@ import (
 	"time"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/requesttrace"
 )
 
 const (
 	// expiryInterval separates the checks of the queues while any exists.
 	expiryInterval = 10 * time.Millisecond
+	// refusalSpreadCount checks refuse a whole queue, if Config.SpreadsRefusals is set.
+	refusalSpreadCount = 50
 	// maxSmallWeight separates thumbnails from photos in a gate whose units are bytes.
 	maxSmallWeight = 256 << 10
 )
@@ -41,6 +44,8 @@ type Config struct {
 	TargetDelay time.Duration
 	// IsCPUSaturated, unless nil, reports whether refusals take CPU that admitted requests need.
 	IsCPUSaturated func() bool
+	// SpreadsRefusals keeps the first refusals of an overload from coming at once, and their retries with them.
+	SpreadsRefusals bool
 	// RecordRefusals, unless nil, is called under the gate's lock with the name of a queue.
 	RecordRefusals func(queueName string, count int)
 }
@@ -163,6 +168,7 @@ func (g *Gate) returnUnits(weight int64) {
 }
 
 func (g *Gate) waitInQueue(ctx context.Context, weight int64) (Permit, error) {
+	defer requesttrace.GetTrace(ctx).RecordWait(requesttrace.Admission, time.Now())
 	slot := GetSlot(ctx)
 	slot.BeginWait()
 	defer slot.EndWait()
@@ -202,7 +208,9 @@ func (g *Gate) addWaiter(key queueKey, pending *waiter) *queue {
 	}
 	pending.queuedAt, pending.element = now, joined.waiters.PushBack(pending)
 	g.admitWaiters(now)
-	g.refuseWaiters(key, joined, now)
+	if !g.config.SpreadsRefusals {
+		g.refuseWaiters(key, joined, now)
+	}
 	return joined
 }
 
@@ -263,7 +271,11 @@ func (g *Gate) chooseQueue(now time.Time) (chosen *queue) {
 
 func (g *Gate) refuseWaiters(key queueKey, checked *queue, now time.Time) {
 	count, drainDeadline := 0, g.createdAt.Add(g.stalls.predictDrainDeadline(now.Sub(g.createdAt)))
-	for ; checked.shouldRefuseOldest(now, drainDeadline, g.config.IsCPUSaturated()); count++ {
+	maxCount := checked.waiters.Len()
+	if g.config.SpreadsRefusals {
+		maxCount = 1 + maxCount/refusalSpreadCount
+	}
+	for ; count < maxCount && checked.shouldRefuseOldest(now, drainDeadline, g.config.IsCPUSaturated()); count++ {
 		checked.recordRefusal(now)
 		g.isOverloaded.Store(true)
 		g.stalls.recordRefusal()

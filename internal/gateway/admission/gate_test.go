@@ -336,7 +336,7 @@ func TestSaturatedProcessKeepsGoodputAndPacesItsRefusals(t *testing.T) {
 		for _, decided := range traffic.outcomes {
 			if !decided.isRefused {
 				admittedCount++
-			} else if decided.wait < MaxWait {
+			} else if decided.wait < saturatedTimeout {
 				earlyRefusalCount++
 			}
 		}

@@ -19,6 +19,9 @@ const (
 	// admissionsPerRefusal paces the refusals while the CPU is saturated. A refusal costs up to two thirds of the
 	// CPU of a small request, whereas a waiter costs none and keeps its connection from sending another.
 	admissionsPerRefusal = 16
+	// saturatedTimeout bounds the wait for a refusal that the pace defers. Each connection then costs at most one
+	// refusal in that time.
+	saturatedTimeout = 1500 * time.Millisecond
 	// bytesPerAdmission of a transfer cost about as much CPU as a small request.
 	bytesPerAdmission = 64 << 10
 	// maxRefusalCredit admissions of a backlog precede its first paced refusal. A smaller backlog is a burst,
@@ -43,7 +46,7 @@ const (
 // TargetDelay, and the refusals end: no limit has to recover.
 //
 // A saturated CPU cannot afford all of those refusals. The queue then paces them, so an excess above
-// 1/admissionsPerRefusal keeps it long, and it admits the newest waiter, which is not late yet.
+// 1/admissionsPerRefusal keeps it long, up to saturatedTimeout. It admits the newest waiter, which is not late yet.
 type queue struct {
 	units        Units
 	targetDelay  time.Duration
@@ -133,7 +136,7 @@ func (q *queue) shouldRefuseOldest(now, drainDeadline time.Time, isCPUSaturated 
 	}
 	if isCPUSaturated {
 		beginsOverload = beginsOverload && q.refusalCredit == maxRefusalCredit
-		isOverloaded = isOverloaded && q.refusalCredit >= admissionsPerRefusal
+		isOverloaded = isOverloaded && (q.refusalCredit >= admissionsPerRefusal || wait >= saturatedTimeout)
 	}
 	return beginsOverload || isOverloaded || wait >= MaxWait
 }

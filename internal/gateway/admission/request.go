@@ -23,6 +23,14 @@ type Request struct {
 	// ComputeName is called if the request must wait while Name is empty.
 	ComputeName func() string
 	Slot        Slot
+	charge      charge
+}
+
+func (r *Request) getName() string {
+	if r.Name == "" {
+		r.Name = r.ComputeName()
+	}
+	return r.Name
 }
 
 type (
@@ -44,29 +52,32 @@ func WithTransferInProgress(ctx context.Context) context.Context {
 // IsTransferInProgress reports whether ctx derives from WithTransferInProgress.
 func IsTransferInProgress(ctx context.Context) bool { return ctx.Value(inProgressKey{}) != nil }
 
-// RecordAccessKey notes that the request of ctx is signed with an access key.
-func RecordAccessKey(ctx context.Context, accessKeyID string) {
-	if request, isPresent := ctx.Value(requestKey{}).(*Request); isPresent {
-		request.Name = accessKeyID
+func getRequest(ctx context.Context) *Request {
+	request, _ := ctx.Value(requestKey{}).(*Request)
+	return request
+}
+
+// RecordName sets the Request.Name of ctx.
+func RecordName(ctx context.Context, name string) {
+	if request := getRequest(ctx); request != nil {
+		request.Name = name
 	}
 }
 
 func getQueueName(ctx context.Context) string {
-	request, isPresent := ctx.Value(requestKey{}).(*Request)
+	request := getRequest(ctx)
 	switch {
 	case IsTransferInProgress(ctx):
 		return inProgress
-	case !isPresent:
+	case request == nil:
 		return Anonymous
-	case request.Name == "":
-		request.Name = request.ComputeName()
 	}
-	return request.Name
+	return request.getName()
 }
 
 // GetSlot returns the slot of the request of ctx, or an empty one if ctx has no request.
 func GetSlot(ctx context.Context) *Slot {
-	if request, isPresent := ctx.Value(requestKey{}).(*Request); isPresent {
+	if request := getRequest(ctx); request != nil {
 		return &request.Slot
 	}
 	return &Slot{}

@@ -70,7 +70,7 @@ func TestSaturatedCoreAdmitsOnlyTimelyRequestsAndKeepsItsGoodput(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			outcome := overloadCore(t, factor)
 			assert.Positive(t, outcome.refusedCount, "factor %g", factor)
-			assert.Less(t, outcome.maxRefusedWait, MaxWait/2, "factor %g", factor)
+			assert.LessOrEqual(t, outcome.maxRefusedWait, saturatedTimeout+expiryInterval, "factor %g", factor)
 			assert.LessOrEqual(t, outcome.maxAdmittedWait, 2*testTargetDelay, "factor %g", factor)
 			assert.GreaterOrEqual(t, outcome.goodput, 0.9, "factor %g", factor)
 		})

@@ -11,6 +11,7 @@ import (
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/gateway/requesttrace"
 )
 
 // readCall is one call of a read. Its connection's goroutine sets data and err.
@@ -49,6 +50,12 @@ func (c *Client) readFromHolders(ctx context.Context, placementMap *ring.Map, re
 	}
 	defer plan.cancelPendingCalls()
 	winner, err := c.readRunner.Run(ctx, plan)
+	trace, now := requesttrace.GetTrace(ctx), c.getTime()
+	for call := plan.newest; call != nil; call = call.previous {
+		if call == winner || !call.isFinished() {
+			trace.RecordDataNode(call.node.Name, now-call.startedAt)
+		}
+	}
 	if err != nil {
 		return nil, describeRunError(ctx, err)
 	}

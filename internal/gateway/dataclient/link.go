@@ -31,9 +31,8 @@ const (
 // While calls take less time than that, it doubles with each round trip. It falls only while it is fully used and
 // calls take longer.
 //
-// Downloads and uploads compete for the same link and the same disks. While an access key has a backlog in one
-// direction, its new transfers in the other therefore wait there too. Both lose the same share of their requests,
-// provided that all transfers pass the directions in the same order: writes first.
+// Downloads and uploads compete for the same link and the same disks. While an access key has a backlog of reads, its
+// new uploads therefore wait there too. Reads never wait for writes, which can stall without any overload.
 type Link struct {
 	// writes counts a blob once, however many replicas it has.
 	reads, writes linkDirection
@@ -141,23 +140,13 @@ func (t ClientTransfer) End(isCarried bool) {
 	t.permit.Release()
 }
 
-// admitCachedRead never delays a thumbnail.
-func (l *Link) admitCachedRead(ctx context.Context, size int) error {
-	if size <= minCallBytes || admission.IsTransferInProgress(ctx) {
-		return nil
-	}
-	return l.writes.waitBehindBacklog(ctx)
-}
-
 // admitRead also returns how long the read may take at a data node.
 func (l *Link) admitRead(ctx context.Context, size int) (permit admission.Permit, diskWait time.Duration, err error) {
 	if admission.IsTransferInProgress(ctx) {
 		permit, err = l.reads.acquireForTransfer(ctx, size)
 		return permit, transferTimeout, err
 	}
-	if err = l.writes.waitBehindBacklog(ctx); err == nil {
-		permit, err = l.reads.Acquire(ctx, computeCallBytes(size))
-	}
+	permit, err = l.reads.Acquire(ctx, computeCallBytes(size))
 	return permit, maxDiskWait, err
 }
 

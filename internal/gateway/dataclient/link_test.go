@@ -130,40 +130,33 @@ func TestBytesInFlightGrowForSlowDisksAndFallForASaturatedLink(t *testing.T) {
 	})
 }
 
-func TestOverloadedLinkRefusesAllKindsOfTransfersInProportion(t *testing.T) {
+func TestOverloadedLinkLeavesReadsTheirShareAndUploadsMostOfTheirs(t *testing.T) {
 	for _, factor := range []float64{0.9, 1.2, 2.5, 5} {
 		runLinkModel(t, func(t *testing.T, link *linkModel) {
 			const readRate, uploadRate = 120, 16
 			link.photoTime = time.Second / (readRate + 3*uploadRate)
 			var kinds sync.WaitGroup
 			defer kinds.Wait()
-			checkShare := func(kind string, rate float64, size int, transfer transferFunc, tolerance float64) {
+			checkShare := func(kind string, rate float64, size int, transfer transferFunc, minShare float64) {
 				kinds.Go(func() {
 					completedRate := offerTransfers(t, factor*rate, size, addRetries(transfer))
-					assert.InEpsilon(t, min(factor, 1)*rate, completedRate, tolerance, "%s at factor %g", kind, factor)
+					share := completedRate / (min(factor, 1) * rate)
+					assert.GreaterOrEqual(t, share, minShare, "%s at factor %g", kind, factor)
 				})
 			}
-			checkShare("photos", readRate, testPhotoSize, link.readBlob, 0.1)
-			checkShare("thumbnails", readRate, 14_000, link.readBlob, 0.1)
-			// Uploads are few, and the order of simultaneous goroutines moves their share by up to 12%.
-			checkShare("uploads", uploadRate, testPhotoSize, link.uploadBlob, 0.2)
+			checkShare("photos", readRate, testPhotoSize, link.readBlob, 0.9)
+			checkShare("thumbnails", readRate, 14_000, link.readBlob, 0.9)
+			// Uploads also wait behind reads, and get about 0.75 of their share. The order of simultaneous goroutines
+			// moves that by up to 12%.
+			checkShare("uploads", uploadRate, testPhotoSize, link.uploadBlob, 0.6)
 		})
 	}
 }
 
-func TestOverloadOfUploadsRefusesCachedPhotosButNoCachedThumbnail(t *testing.T) {
+func TestOverloadOfUploadsFormsNoBacklog(t *testing.T) {
 	runLinkModel(t, func(t *testing.T, link *linkModel) {
 		const uploadRate = 10
 		link.photoTime = time.Second / (3 * uploadRate)
-		var reads sync.WaitGroup
-		defer reads.Wait()
-		reads.Go(func() { assert.Less(t, offerTransfers(t, 10, testPhotoSize, link.admitCachedRead), 5.0) })
-		reads.Go(func() {
-			repeatTransfers(t, 1, 14_000, time.Minute, func(ctx context.Context, size int) error {
-				defer time.Sleep(linkTargetDelay)
-				return link.admitCachedRead(ctx, size)
-			})
-		})
 		start := time.Now()
 		completedRate := offerTransfers(t, 15*uploadRate, testPhotoSize, func(ctx context.Context, size int) error {
 			arrivedAt := time.Now()
@@ -192,5 +185,22 @@ func TestReadsContinueWhileNoWriteCompletes(t *testing.T) {
 		defer uploads.Wait()
 		uploads.Go(func() { assert.Zero(t, offerTransfers(t, 100, testPhotoSize, link.uploadBlob)) })
 		repeatTransfers(t, 2, testPhotoSize, time.Minute, link.readBlob)
+	})
+}
+
+func TestStallOfBusyWritesDelaysNoRead(t *testing.T) {
+	runLinkModel(t, func(t *testing.T, link *linkModel) {
+		link.latency = 10 * time.Millisecond
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		link.writes.recordTransfer(testPhotoSize)
+		link.writeDelay = 3 * time.Second
+		for range 200 {
+			uploads.Go(func() { _ = link.uploadBlob(t.Context(), testPhotoSize) })
+		}
+		repeatTransfers(t, 2, testPhotoSize, 5*time.Second, func(ctx context.Context, size int) error {
+			defer func(startedAt time.Time) { assert.Equal(t, link.latency, time.Since(startedAt)) }(time.Now())
+			return link.readBlob(ctx, size)
+		})
 	})
 }

@@ -71,21 +71,13 @@ func (c *Client) ReadBlob(
 		// blobs enter the cache and cold ones cost little more than their ranges.
 		size := seal.GetContentSize(blob)
 		shouldLoad := length == size || rand.IntN(rangePromotionDivisor*size) < length
-		isHit := true
 		whole, err := c.cache.getBlob(blob, shouldLoad, func() (*buffer.Buffer, error) {
-			isHit = false
 			// Other requests may wait for this fetch, so it outlives its own request.
 			return c.fetchRange(context.WithoutCancel(ctx), blob, seal, 0, size)
 		})
 		// A download in progress does not share the refusal of another request's fetch.
 		if err != nil && (model.CodeOf(err) != model.CodeOverloaded || !admission.IsTransferInProgress(ctx)) {
 			return Extent{}, err
-		}
-		if whole != nil && isHit {
-			if err := c.link.admitCachedRead(ctx, length); err != nil {
-				whole.Release()
-				return Extent{}, err
-			}
 		}
 		if whole != nil {
 			return selectExtent(whole, offset, length), nil

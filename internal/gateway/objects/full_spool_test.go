@@ -58,7 +58,7 @@ func TestUploadKeepsItsMemoryBetweenBlobs(t *testing.T) {
 		startedAt := time.Now()
 		body := insertCallback(data, 1<<20, func() {
 			reserveFreeMemory(t, store.memory)
-			go func() { _, _ = store.memory.reserveBlob(ctx, model.MaxContentSize, false) }()
+			go func() { _, _ = store.memory.reserveBlob(ctx, directionDownload, model.MaxContentSize, false) }()
 			synctest.Wait()
 		})
 		object, err := putPayload(t, store, Payload{Reader: body, Size: int64(len(data))})

@@ -29,6 +29,8 @@ const (
 
 	// pressureUtilization is the share of the memory that slow clients and pipelining may take.
 	pressureUtilization = 0.25
+	// maxUploadUtilization is the share that uploads and copies may take.
+	maxUploadUtilization = 0.75
 	// exhaustedUtilization is the share at which stalled clients are evicted if they cannot be spooled.
 	exhaustedUtilization = 0.9
 )
@@ -41,8 +43,10 @@ const (
 // (see uploadBuffer), and a download until its client has received the spooled blob. So slow clients
 // hold about a quarter of the memory however many they are, and fast clients never touch the disk.
 type Memory struct {
-	gate  *admission.Gate
-	spool *spool.File
+	gate *admission.Gate
+	// uploadGate bounds the part of gate that uploads and copies hold, so that stalled writes leave room for reads.
+	uploadGate *admission.Gate
+	spool      *spool.File
 	// checkTransfer may be nil.
 	checkTransfer func(ctx context.Context, size int64) error
 }
@@ -50,10 +54,16 @@ type Memory struct {
 // NewMemory returns a limit of capacity bytes, at least MinMemoryBytes. spoolFile and
 // recordRefusals may be nil.
 func NewMemory(capacity int64, spoolFile *spool.File, recordRefusals func(queueName string, count int)) *Memory {
-	return &Memory{spool: spoolFile, gate: admission.NewGate(admission.Config{
-		Resource: "bytes in transfer", Capacity: capacity,
-		TargetDelay: memoryTargetDelay, RecordRefusals: recordRefusals,
-	})}
+	newGate := func(resource string, capacity int64) *admission.Gate {
+		return admission.NewGate(admission.Config{
+			Resource: resource, Units: admission.BytesInMemory, Capacity: capacity,
+			TargetDelay: memoryTargetDelay, RecordRefusals: recordRefusals,
+		})
+	}
+	return &Memory{
+		spool: spoolFile, gate: newGate("bytes in transfer", capacity),
+		uploadGate: newGate("bytes of uploads", int64(maxUploadUtilization*float64(capacity))),
+	}
 }
 
 // GetUtilization returns the share of the limit that transfers hold.
@@ -66,7 +76,7 @@ func (m *Memory) ShouldSpool() bool { return m.isUnderPressure() && m.spool.HasR
 
 // IsExhausted reports whether only the eviction of stalled clients can make room for other transfers.
 func (m *Memory) IsExhausted() bool {
-	return m.GetUtilization() >= exhaustedUtilization && !m.spool.HasRoom()
+	return max(m.GetUtilization(), m.uploadGate.GetUtilization()) >= exhaustedUtilization && !m.spool.HasRoom()
 }
 
 // SetTransferCheck lets check delay or refuse each new transfer above maxUnmeteredSize. It precedes all transfers.
@@ -74,12 +84,20 @@ func (m *Memory) SetTransferCheck(check func(ctx context.Context, size int64) er
 	m.checkTransfer = check
 }
 
-// admitTransfer is called before the first byte of a transfer of at most size bytes.
-func (m *Memory) admitTransfer(ctx context.Context, size int64) error {
-	if size <= maxUnmeteredSize || m.checkTransfer == nil {
+// admitTransfer is called before the first byte of a transfer of at most size bytes, each of which costs byteCost.
+func (m *Memory) admitTransfer(ctx context.Context, size, byteCost int64) error {
+	if size <= maxUnmeteredSize {
 		return nil
 	}
+	if err := chargeBlob(ctx, size, byteCost); err != nil || m.checkTransfer == nil {
+		return err
+	}
 	return m.checkTransfer(ctx, size)
+}
+
+// chargeBlob precedes each blob of a transfer that has remainingSize more bytes.
+func chargeBlob(ctx context.Context, remainingSize, byteCost int64) error {
+	return admission.ChargeCost(ctx, admission.RequestCost+byteCost*min(remainingSize, model.MaxContentSize))
 }
 
 // reservation is the memory of one transfer: blobCount blobs of up to blobSize bytes.
@@ -89,23 +107,42 @@ type reservation struct {
 	blobSize  int64
 	blobCount int
 	permits   [maxBlobsInFlight]admission.Permit
+	// uploadPermits are empty for a download.
+	uploadPermits [maxBlobsInFlight]admission.Permit
+	direction     direction
 }
+
+// direction tells downloads from uploads, among which copies count.
+type direction int
+
+const (
+	directionDownload direction = iota
+	directionUpload
+)
 
 // reserveBlob fails with model.CodeOverloaded. isResumed means that the transfer has been admitted
 // before, so that it waits for up to maxResumeWait, and precedes new transfers.
-func (m *Memory) reserveBlob(ctx context.Context, blobSize int64, isResumed bool) (reservation, error) {
+func (m *Memory) reserveBlob(
+	ctx context.Context, transferred direction, blobSize int64, isResumed bool,
+) (reservation, error) {
 	if blobSize <= maxUnmeteredSize {
 		return reservation{blobCount: 1}, nil
 	}
-	reserved := reservation{memory: m, blobSize: blobSize, blobCount: 1}
+	reserved := reservation{memory: m, blobSize: blobSize, blobCount: 1, direction: transferred}
 	if isResumed {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(admission.WithTransferInProgress(ctx), maxResumeWait)
 		defer cancel()
 	}
 	var err error
-	reserved.permits[0], err = m.gate.Acquire(ctx, blobSize)
+	if transferred == directionUpload {
+		reserved.uploadPermits[0], err = m.uploadGate.Acquire(ctx, blobSize)
+	}
+	if err == nil {
+		reserved.permits[0], err = m.gate.Acquire(ctx, blobSize)
+	}
 	if err != nil {
+		reserved.releaseMemory()
 		return reservation{}, err
 	}
 	return reserved, nil
@@ -116,24 +153,35 @@ func (r *reservation) tryGrow() bool {
 	if r.memory == nil || r.blobCount >= maxBlobsInFlight || r.memory.isUnderPressure() {
 		return false
 	}
-	permit, isAcquired := r.memory.gate.TryAcquire(r.blobSize)
+	isAcquired := true
+	if r.direction == directionUpload {
+		r.uploadPermits[r.blobCount], isAcquired = r.memory.uploadGate.TryAcquire(r.blobSize)
+	}
 	if isAcquired {
-		r.permits[r.blobCount] = permit
-		r.blobCount++
+		r.permits[r.blobCount], isAcquired = r.memory.gate.TryAcquire(r.blobSize)
+	}
+	if r.blobCount++; !isAcquired {
+		r.releaseLastBlob()
 	}
 	return isAcquired
 }
 
+func (r *reservation) releaseLastBlob() {
+	r.blobCount--
+	r.permits[r.blobCount].Release()
+	r.uploadPermits[r.blobCount].Release()
+}
+
 // releaseExtraBlobs undoes tryGrow.
 func (r *reservation) releaseExtraBlobs() {
-	for ; r.blobCount > 1; r.blobCount-- {
-		r.permits[r.blobCount-1].Release()
+	for r.blobCount > 1 {
+		r.releaseLastBlob()
 	}
 }
 
 func (r *reservation) releaseMemory() {
-	for index := range r.blobCount {
-		r.permits[index].Release()
+	for r.blobCount > 0 {
+		r.releaseLastBlob()
 	}
 	*r = reservation{}
 }

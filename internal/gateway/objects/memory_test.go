@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -15,7 +16,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/dataclient"
 	"photostore/internal/gateway/spool"
 )
 
@@ -24,7 +27,7 @@ func applyPressure(t *testing.T, store *Store, spoolSize int64) {
 	file, err := spool.Open(t.TempDir(), spoolSize)
 	require.NoError(t, err)
 	store.memory = NewMemory(MinMemoryBytes, file, nil)
-	_, err = store.memory.reserveBlob(t.Context(), MinMemoryBytes*pressureUtilization, false)
+	_, err = store.memory.reserveBlob(t.Context(), directionDownload, MinMemoryBytes*pressureUtilization, false)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		assert.Equal(t, pressureUtilization, store.memory.GetUtilization())
@@ -168,7 +171,7 @@ func TestCopiesFinishWhileTheirSourcesHoldAllMemory(t *testing.T) {
 	data := generateBytes(model.MaxContentSize)
 	source := putBytes(t, store, data)
 	var readers []*Reader
-	for store.memory.GetUtilization() < exhaustedUtilization {
+	for store.memory.uploadGate.GetUtilization() < exhaustedUtilization {
 		reader, err := store.OpenCopySource(t.Context(), source, 0, source.Size)
 		require.NoError(t, err)
 		defer reader.Close()
@@ -197,4 +200,43 @@ func TestRefusalOfNewTransfersSparesThoseInProgressAndSmallOnes(t *testing.T) {
 	_, err = store.OpenReader(t.Context(), object, 0, object.Size)
 	assert.Equal(t, model.CodeOverloaded, model.CodeOf(err))
 	requireRange(t, store, putBytes(t, store, data[:1000]), 0, data[:1000])
+}
+
+// stalledBlobs completes no write until resumed is closed.
+type stalledBlobs struct {
+	Blobs
+	resumed chan struct{}
+}
+
+func (b stalledBlobs) WriteBlob(
+	ctx context.Context, label dataclient.Label, data *buffer.Buffer,
+) (dataclient.StoredBlob, error) {
+	<-b.resumed
+	return b.Blobs.WriteBlob(ctx, label, data)
+}
+
+func TestStalledUploadsLeaveMemoryForDownloadsAndAreNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, _ := newTestStore(t)
+		data := generateBytes(model.MaxContentSize)
+		putData := func() *model.Object {
+			object, err := putPayload(t, store, Payload{Reader: bytes.NewReader(data), Size: int64(len(data))})
+			assert.NoError(t, err)
+			return object
+		}
+		object, resumed := putData(), make(chan struct{})
+		store.blobs = stalledBlobs{store.blobs, resumed}
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		defer close(resumed)
+		for range MinMemoryBytes/len(data) + 2 {
+			uploads.Go(func() { putData() })
+		}
+		time.Sleep(5 * time.Second)
+		startedAt := time.Now()
+		reader, err := store.OpenReader(t.Context(), object, 0, object.Size)
+		require.NoError(t, err)
+		assert.NoError(t, reader.Close())
+		assert.Zero(t, time.Since(startedAt))
+	})
 }

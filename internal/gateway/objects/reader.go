@@ -90,15 +90,16 @@ func (s *Store) openReader(
 		return nil, model.Errorf(model.CodeInternal,
 			"the manifest has %d bytes of blobs for an object of %d bytes", startOffset, object.Size)
 	}
-	if err := s.memory.admitTransfer(ctx, length); err != nil {
-		return nil, err
-	}
-	reservedSize := largestSize
+	reservedSize, transferred, byteCost := largestSize, directionDownload, int64(1)
 	if isCopySource {
 		reservedSize += min(length, model.MaxContentSize)
+		transferred, byteCost = directionUpload, 1+admission.UploadedByteCost
+	}
+	if err := s.memory.admitTransfer(ctx, length, byteCost); err != nil {
+		return nil, err
 	}
 	var err error
-	reader.memory, err = s.memory.reserveBlob(ctx, reservedSize, false)
+	reader.memory, err = s.memory.reserveBlob(ctx, transferred, reservedSize, false)
 	if err != nil {
 		return nil, err
 	}
@@ -153,6 +154,11 @@ func (r *Reader) advanceBlob() {
 	if len(r.fetches) == 0 && r.unrequestedSize > 0 {
 		r.err = r.waitForSpooledOutput()
 	}
+	// A copy's destination charges for both sides.
+	isContinued := r.hasRequested && (len(r.fetches) > 0 || r.unrequestedSize > 0)
+	if r.err == nil && isContinued && r.memory.memory != nil && !r.isCopySource {
+		r.err = chargeBlob(admission.WithTransferInProgress(r.ctx), r.blobSize, 1)
+	}
 	switch {
 	case r.err != nil:
 	case len(r.fetches) > 0:
@@ -187,7 +193,7 @@ func (r *Reader) waitForSpooledOutput() error {
 		ctx, cancel := context.WithTimeout(r.ctx, resumeTimeout)
 		defer cancel()
 		// The response has begun, so it continues without a reservation if it gets none.
-		r.memory, _ = r.limit.reserveBlob(ctx, r.blobSize, true)
+		r.memory, _ = r.limit.reserveBlob(ctx, directionDownload, r.blobSize, true)
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/dataclient"
 )
 
@@ -74,8 +75,11 @@ type commandBuilder func(
 func (t *transfer) storeAndCommit(
 	ctx context.Context, buildCommand commandBuilder,
 ) (result indexcmd.CommandResult, err error) {
-	if err := t.store.memory.admitTransfer(ctx, t.getSizeLimit()); err != nil {
-		return result, err
+	// The source of a copy has been admitted for both sides.
+	if !t.isCopy() {
+		if err := t.store.memory.admitTransfer(ctx, t.getSizeLimit(), admission.UploadedByteCost); err != nil {
+			return result, err
+		}
 	}
 	t.digester = newDigester(t.payload.ChecksumAlgorithm, t.payload.KnownMD5)
 	defer t.releaseResources()
@@ -107,7 +111,17 @@ func (t *transfer) storeAndCommit(
 				return result, err
 			}
 		}
+		remainingSize := t.getSizeLimit() - t.digester.size
+		err = chargeBlob(admission.WithTransferInProgress(ctx), remainingSize, admission.UploadedByteCost)
+		if err != nil {
+			return result, err
+		}
 	}
+}
+
+func (t *transfer) isCopy() bool {
+	source, isReader := t.payload.Reader.(*Reader)
+	return isReader && source.isCopySource
 }
 
 func (t *transfer) releaseResources() {

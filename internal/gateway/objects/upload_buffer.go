@@ -59,7 +59,7 @@ func (b *uploadBuffer) receiveBlob(
 	size, err = b.receiveBytes(maxUnmeteredSize, afterRead)
 	for err == nil && b.sourceErr == nil && size <= capacity {
 		if b.reserved.blobCount == 0 && (b.spooled == nil || b.isSpoolFull) {
-			b.reserved, err = b.memory.reserveBlob(ctx, capacity, isResumed || b.isSpoolFull)
+			b.reserved, err = b.memory.reserveBlob(ctx, directionUpload, capacity, isResumed || b.isSpoolFull)
 		} else {
 			var addedSize int64
 			addedSize, err = b.receiveBytes(capacity+1-size, afterRead)
@@ -68,7 +68,7 @@ func (b *uploadBuffer) receiveBlob(
 	}
 	reserved, b.reserved = b.reserved, reservation{}
 	if err == nil && reserved.blobCount == 0 {
-		reserved, err = b.memory.reserveBlob(ctx, min(size, capacity), true)
+		reserved, err = b.memory.reserveBlob(ctx, directionUpload, min(size, capacity), true)
 	}
 	return size, reserved, err
 }
@@ -212,15 +212,15 @@ func describeSpoolFailure(err error) error {
 func (t *transfer) prepareBlob(ctx context.Context) (capacity int64, err error) {
 	capacity = min(t.getSizeLimit()-t.digester.size, model.MaxContentSize)
 	// A copy has no client to wait for, and its source holds the memory of its first blob.
-	if source, isReader := t.payload.Reader.(*Reader); isReader && source.isCopySource {
+	if t.isCopy() {
 		if t.memory.blobCount == 0 {
-			t.memory = reservation{memory: t.store.memory, blobSize: capacity, blobCount: 1}
+			t.memory = reservation{memory: t.store.memory, blobSize: capacity, blobCount: 1, direction: directionUpload}
 		}
 		return capacity, nil
 	}
 	if capacity <= maxUnmeteredSize || !t.store.memory.isUnderPressure() {
 		if t.memory.blobCount == 0 {
-			t.memory, err = t.store.memory.reserveBlob(ctx, capacity, false)
+			t.memory, err = t.store.memory.reserveBlob(ctx, directionUpload, capacity, false)
 		}
 		return capacity, err
 	}

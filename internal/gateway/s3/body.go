@@ -127,6 +127,19 @@ func (r *request) openObjectPayload() (objects.Payload, error) {
 
 // readDocument returns the verified body of a request that carries settings and not object bytes.
 func (h *Handler) readDocument(r *request, maxSize int64) ([]byte, error) {
+	data, err := h.receiveDocument(r, maxSize)
+	if err != nil {
+		return nil, err
+	}
+	return data, r.reserveParsedMemory(data)
+}
+
+func (r *request) reserveParsedMemory(document []byte) error {
+	return r.document.Charge(xmldoc.EstimateMemory(document))
+}
+
+// receiveDocument is readDocument without reserveParsedMemory.
+func (h *Handler) receiveDocument(r *request, maxSize int64) ([]byte, error) {
 	payload, err := r.openPayload(maxSize)
 	if model.CodeOf(err) == model.CodeEntityTooLarge {
 		return nil, newDocumentSizeError(maxSize)
@@ -141,9 +154,6 @@ func (h *Handler) readDocument(r *request, maxSize int64) ([]byte, error) {
 	data := r.document.JoinChunks()
 	if int64(len(data)) > maxSize {
 		return nil, newDocumentSizeError(maxSize)
-	}
-	if err := r.document.Charge(xmldoc.EstimateMemory(data)); err != nil {
-		return nil, err
 	}
 	return data, payload.Verify(objects.PayloadHashes{
 		MD5: md5.Sum(data), Checksum: computeChecksum(payload.ChecksumAlgorithm, data),

@@ -8,6 +8,7 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/s3/xmldoc"
 )
@@ -87,8 +88,20 @@ func (e *deleteEntry) buildCommand(
 }
 
 func (h *Handler) deleteObjects(r *request) error {
+	body, err := h.receiveDocument(r, maxListDocumentSize)
+	if err != nil {
+		return err
+	}
+	permit, err := admission.AcquireAndCharge(r.Context(), h.deletionGate, estimateDeletionCost(body))
+	if err != nil {
+		return err
+	}
+	defer permit.Release()
+	if err := r.reserveParsedMemory(body); err != nil {
+		return err
+	}
 	var list deleteList
-	if err := h.readXML(r, maxListDocumentSize, &list); err != nil {
+	if err := xmldoc.Parse(body, &list); err != nil {
 		return err
 	}
 	if count := len(list.Entries); count == 0 || count > maxDeleteCount {
@@ -122,6 +135,7 @@ func (h *Handler) deleteObjects(r *request) error {
 		r.loggedDeletions = append(r.loggedDeletions, refused)
 	}
 	results, err := h.index.CommitAllFor(r.Context(), r.requester, commands)
+	permit.Release() // A slow client must not hold it.
 	if err != nil {
 		return err
 	}

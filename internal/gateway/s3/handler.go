@@ -59,8 +59,10 @@ type Config struct {
 	// RequestLog receives every mutation and, if LogsReads is set, every other request.
 	RequestLog *requestlog.Log
 	LogsReads  bool
-	Logger     *slog.Logger
-	Metrics    prometheus.Registerer
+	// RecordRefusals is the admission.Config.RecordRefusals of listings and bulk deletes.
+	RecordRefusals func(queueName string, count int)
+	Logger         *slog.Logger
+	Metrics        prometheus.Registerer
 }
 
 // Handler serves the S3 API. Its requests must not pass through an http.ServeMux, which
@@ -80,6 +82,8 @@ type Handler struct {
 	hostBuckets    hostBucketCache
 	documents      *bodypool.Pool
 	bodyCopyMemory *semaphore.Weighted
+	// listingGate and deletionGate bound the bulk work that waits for the index.
+	listingGate, deletionGate *admission.Gate
 	// unavailableLog samples the 503 responses, of which an outage causes one for every request.
 	unavailableLog rate.Sometimes
 }
@@ -97,6 +101,8 @@ func NewHandler(config Config) *Handler {
 		verifier:       sigv4.NewVerifier(),
 		documents:      bodypool.New(maxDocumentMemory),
 		bodyCopyMemory: semaphore.NewWeighted(maxBodyCopyMemory),
+		listingGate:    newBulkGate("units of work for listings", maxListingCost, config.RecordRefusals),
+		deletionGate:   newBulkGate("units of work for bulk deletes", maxDeletionCost, config.RecordRefusals),
 		unavailableLog: rate.Sometimes{Interval: time.Second},
 		errorCount: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "photostore_s3_errors_total",
@@ -119,6 +125,7 @@ func (h *Handler) ServeRequest(writer http.ResponseWriter, httpRequest *http.Req
 	}
 	err = h.serveRequest(r)
 	if err != nil {
+		r.chargeUnverified(err)
 		h.writeError(r, err)
 	}
 }
@@ -130,6 +137,7 @@ func (h *Handler) releaseRequest(r *request) {
 	if r.document != nil {
 		r.document.Release()
 	}
+	r.describeSubject()
 	r.Body.Close() // The verifier may have buffered it.
 	*r = request{}
 	requestPool.Put(r)
@@ -148,6 +156,9 @@ func (h *Handler) serveRequest(r *request) (err error) {
 		return err
 	}
 	if r.Method == http.MethodOptions {
+		if err := r.chargeRequest(); err != nil {
+			return err
+		}
 		return h.servePreflight(r)
 	}
 	r.operation, err = h.operations.findOperation(r)
@@ -179,6 +190,10 @@ func (h *Handler) authorizeAndServe(r *request) (err error) {
 		if err != nil {
 			return err
 		}
+	}
+	err = r.chargeRequest()
+	if err != nil {
+		return err
 	}
 	err = r.moveQueryToHeaders()
 	if err != nil {
@@ -255,7 +270,7 @@ func (h *Handler) verifySignature(r *request) error {
 // markAuthenticated follows the verification of a signature. The request then queues under its access key,
 // and the index refuses its commands once that key is revoked.
 func (r *request) markAuthenticated() {
-	admission.RecordAccessKey(r.Context(), r.accessKey.ID)
+	admission.RecordName(r.Context(), r.accessKey.ID)
 	r.isAuthenticated = true
 	if r.isMutation() {
 		accessKey := indexcmd.AccessKeyRef{ID: r.accessKey.ID, CreatedAt: r.accessKey.CreatedAt}

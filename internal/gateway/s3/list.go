@@ -98,7 +98,7 @@ func (h *Handler) queryObjects(r *request, query indexquery.ListObjectsQuery) (*
 		return &indexquery.ObjectPage{}, nil
 	}
 	for {
-		result, _, err := h.index.Query(r.Context(), indexquery.Query{ListObjects: &query})
+		result, err := h.queryRows(r, indexquery.Query{ListObjects: &query}, query.Range.Limit)
 		if err == nil {
 			err = metaclient.ForbidBackdating(r.Context(), h.index, r.requester, result.Objects.OvertakenUploads)
 		}
@@ -248,7 +248,7 @@ func (h *Handler) listUploads(r *request) error {
 	}
 	result := indexquery.QueryResult{Uploads: &indexquery.UploadPage{}}
 	if l.Limit > 0 {
-		result, _, err = h.index.Query(r.Context(), indexquery.Query{ListUploads: query})
+		result, err = h.queryRows(r, indexquery.Query{ListUploads: query}, query.Range.Limit)
 		if err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/requestlog"
+	"photostore/internal/gateway/requesttrace"
 	"photostore/internal/gateway/s3/apierror"
 )
 
@@ -65,6 +66,18 @@ func (r *request) getOperationName() string {
 		return "Unknown"
 	}
 	return r.operation.name
+}
+
+// describeSubject names the request in the usage metrics and in the log of slow requests.
+func (r *request) describeSubject() {
+	if trace := requesttrace.GetTrace(r.Context()); trace != nil {
+		trace.Subject = requesttrace.Subject{
+			RequestID: r.requestID, Operation: r.getOperationName(), Key: r.key[:min(len(r.key), maxLoggedTextSize)],
+		}
+		if r.bucket != nil {
+			trace.Subject.Bucket = r.bucket.Name
+		}
+	}
 }
 
 // logRequest adds the lines of a finished request: one, or one for each key of DeleteObjects.

@@ -48,6 +48,8 @@ type request struct {
 	accessKey *model.AccessKey
 	// isAuthenticated means that signature has been verified.
 	isAuthenticated bool
+	// isCharged means that the request has been counted in a share; see chargeRequest.
+	isCharged bool
 	// bucket is not nil once an operation runs, except in ListBuckets and CreateBucket.
 	bucket *model.Bucket
 	// object is set only if operation.readsObject. It may be nil or a delete marker.
