@@ -199,12 +199,17 @@ func (q *commitQueue) popBatch(
 ) (batch requestList) {
 	// After this many batches without a background write, which long batches would starve, the next starts with one.
 	const maxClientBatchCount = 7
+	// Likewise, the copies from the upload log precede the clients' writes from this age on.
+	const maxLoggedYieldTime = 2 * time.Second
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.clientBatchCount++; q.clientBatchCount > maxClientBatchCount {
 		plan.MaxBackgroundBytes -= q.moveBackground(&batch, abandoned, 1)
 	}
 	firstClientIndex := len(batch.requests)
+	if loggedBytes > 0 && len(q.logged.requests) > 0 && time.Since(q.logged.requests[0].loggedAt) > maxLoggedYieldTime {
+		loggedBytes -= q.logged.moveRequests(&batch, abandoned, loggedBytes)
+	}
 	q.clients.moveRequests(&batch, abandoned, maxBatchBytes)
 	if loggedBytes > 0 {
 		q.logged.moveRequests(&batch, abandoned, loggedBytes)

@@ -44,6 +44,7 @@ type loggedRecord struct {
 type destager struct {
 	store     *Store
 	log       *uploadlog.Log
+	logBytes  int64
 	onLoss    func(model.BlobID)
 	lossLog   rate.Sometimes
 	wakeup    chan struct{}
@@ -66,8 +67,9 @@ type destager struct {
 
 func newDestager(store *Store, log *uploadlog.Log, onLoss func(model.BlobID)) *destager {
 	return &destager{
-		store: store, log: log, onLoss: onLoss, lossLog: rate.Sometimes{Interval: time.Minute},
-		wakeup: make(chan struct{}, 1), readAhead: semaphore.NewWeighted(readAheadBytes),
+		store: store, log: log, logBytes: log.GetStatus().SizeBytes, onLoss: onLoss,
+		lossLog: rate.Sometimes{Interval: time.Minute},
+		wakeup:  make(chan struct{}, 1), readAhead: semaphore.NewWeighted(readAheadBytes),
 	}
 }
 
@@ -81,7 +83,14 @@ func (d *destager) start() {
 	}
 }
 
+func (d *destager) reportBacklog() {
+	d.store.mutex.RLock()
+	defer d.store.mutex.RUnlock()
+	d.store.options.Queue.SetLoggedBytes(d.store.catalog.Logged.Bytes, d.logBytes)
+}
+
 func (d *destager) addRecord(e segment.Entry) {
+	d.reportBacklog()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.pending = append(d.pending, loggedRecord{Entry: e, loggedAt: time.Now()})
@@ -155,6 +164,7 @@ func (d *destager) finishAttempt(record loggedRecord, err error) {
 	isNeeded := d.store.containsRecord(record.Entry)
 	if !isNeeded {
 		d.log.ReleaseRecord(record.Entry)
+		d.reportBacklog()
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -66,7 +66,8 @@ func (s *Store) finishCommit(
 			commit.job.SetDeferred(false)
 		}
 		s.extendCommit(commit, batch, batch.hasLargeRecord())
-		commit.needsSync = commit.needsSync || (!time.Now().Before(deadline) && commit.written.bytes >= minBytes)
+		commit.needsSync = commit.needsSync ||
+			(!time.Now().Before(deadline) && commit.written.bytes-commit.loggedBytes >= minBytes)
 	}
 	var syncErr error
 	if len(commit.written.requests) > 0 {

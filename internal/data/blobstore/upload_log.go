@@ -87,6 +87,7 @@ func (s *Store) DrainUploadLog(options uploadlog.Options) error {
 			d.log.ReleaseRecord(record.Entry)
 		}
 	}
+	d.reportBacklog()
 	s.destager.Store(nil)
 	return errors.Join(err, d.log.Close())
 }

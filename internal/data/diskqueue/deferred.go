@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// deferredPieceTime is the transfer time of one piece, which ends with the record that reaches it.
-	deferredPieceTime = 28 * time.Millisecond
+	deferredPieceTime = 32 * time.Millisecond
 	// A write waits up to maxDeferredDelay for the rest of its piece.
 	maxDeferredDelay = 250 * time.Millisecond
 	// maxDeferredYieldTime bounds the time for which reads overtake one piece.
@@ -13,7 +13,12 @@ const (
 	maxUnsyncedTime = time.Second
 	// In a small log, one piece takes at most maxPiecePercent of the space, and the unsynced ones maxUnsyncedPercent.
 	maxPiecePercent    = 20
-	maxUnsyncedPercent = 35
+	maxUnsyncedPercent = 40
+	// A backlog above pressurePercent of the log adds 1/pressureDivisor of its transfer time to the queue time, and
+	// at most maxPressureCost.
+	pressurePercent = 40
+	pressureDivisor = 3
+	maxPressureCost = 40 * time.Millisecond
 )
 
 // DeferredBacklog describes the writes that are durable in a log on another device, so that no client waits for them.
@@ -69,6 +74,19 @@ func (s *Scheduler) PlanDeferredWrite(backlog DeferredBacklog) DeferredPlan {
 func (s *Scheduler) isCommitDeferred() bool {
 	waiting := s.waiting[Commit].operations
 	return len(waiting) == 1 && waiting[0].IsDeferred && s.queuedWriteBytes == 0
+}
+
+// getLogPressureCost sends reads to the replicas whose logs have more room, so that the logs of all disks absorb
+// the fluctuations of one.
+func (s *Scheduler) getLogPressureCost() time.Duration {
+	return min(s.models[Write].estimateTransferTime(s.excessLoggedBytes)/pressureDivisor, maxPressureCost)
+}
+
+// SetLoggedBytes reports the backlog of a log of logBytes. It takes no lock.
+func (q *Queue) SetLoggedBytes(backlogBytes, logBytes int64) {
+	if q != nil {
+		q.excessLoggedBytes.Store(max(0, backlogBytes-logBytes*pressurePercent/100))
+	}
 }
 
 // SetDeferred sets Operation.IsDeferred for the job's further operations.

@@ -17,8 +17,8 @@ type Queue struct {
 	activeUntil, waitingCost atomic.Int64
 	isMissHarmful            atomic.Bool
 	isSeekBound              atomic.Bool
-	// queuedWriteBytes is copied to the scheduler whenever that is locked.
-	queuedWriteBytes atomic.Int64
+	// These are copied to the scheduler whenever that is locked.
+	queuedWriteBytes, excessLoggedBytes atomic.Int64
 
 	mutex     sync.Mutex
 	scheduler *Scheduler
@@ -30,7 +30,7 @@ func New() *Queue { return &Queue{origin: time.Now(), scheduler: NewScheduler()}
 // lockScheduler returns the scheduler's time, which never decreases from one holder of the lock to the next.
 func (q *Queue) lockScheduler() (now time.Duration) {
 	q.mutex.Lock()
-	q.scheduler.queuedWriteBytes = q.queuedWriteBytes.Load()
+	q.scheduler.queuedWriteBytes, q.scheduler.excessLoggedBytes = q.queuedWriteBytes.Load(), q.excessLoggedBytes.Load()
 	return time.Since(q.origin)
 }
 

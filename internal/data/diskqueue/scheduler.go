@@ -65,6 +65,8 @@ type Scheduler struct {
 
 	// queuedWriteBytes is the size of the clients' writes that are not yet part of an operation.
 	queuedWriteBytes int64
+	// excessLoggedBytes is the backlog of the upload log above pressurePercent of its size.
+	excessLoggedBytes int64
 	// isCommitDelayed means that those writes wait for further ones, so that a read would not delay them.
 	isCommitDelayed bool
 	// commitsAtOnce is set by Queue.DisableCommitDelay.
@@ -110,8 +112,9 @@ func (s *Scheduler) getBacklog() backlog {
 	}
 	result.activeUntil = s.progressAt + s.activeCost
 	if !s.isCommitDeferred() {
-		result.waitingCost += s.waiting[Commit].cost + s.getWriteBacklogCost()
+		result.waitingCost += s.waiting[Commit].cost
 	}
+	result.waitingCost += s.getWriteBacklogCost()
 	for class := Urgent; class < classCount; class++ {
 		first := s.waiting[class].getFirst()
 		if first != nil && s.getDueTime(first) <= result.activeUntil {
@@ -125,9 +128,9 @@ func (s *Scheduler) getBacklog() backlog {
 // They count half, since the read would overtake most of them.
 func (s *Scheduler) getWriteBacklogCost() time.Duration {
 	if s.isCommitDelayed {
-		return 0
+		return s.getLogPressureCost()
 	}
-	return s.models[Write].estimateTransferTime(s.queuedWriteBytes) / 2
+	return s.models[Write].estimateTransferTime(s.queuedWriteBytes)/2 + s.getLogPressureCost()
 }
 
 // GetQueueTime returns the expected wait of a client read that arrives now, plus getWriteBacklogCost.
