@@ -47,7 +47,7 @@ func listExportedNames(cluster *harness.Cluster) map[string]bool {
 func TestEveryMetricInTheRulesDashboardAndManualIsExported(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{
-		MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, FlashBytes: 1 << 20,
+		MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, FlashBytes: 1 << 20, LogBytes: 16 << 20,
 	})
 	bucket := cluster.CreateBucket("photos")
 	bucket.RequireObject("photo", bucket.PutRandomObject("photo", 1000))
