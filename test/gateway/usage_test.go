@@ -59,13 +59,14 @@ func TestSlowRequestIsLoggedWithItsPhasesAndItsDataNode(t *testing.T) {
 	}))
 	cluster.StartAll()
 	bucket := cluster.CreateBucket("photos")
-	photo := bucket.PutRandomObject("photo", 1000)
-	line := regexp.MustCompile(`msg="slow request" .* operation=GetObject bucket=photos key=photo admission_ms=\d+ ` +
-		`lookup_ms=\d+ .* data_ms=\d{3,} .* data_node=data-1 data_node_ms=\d{3,} access_key=\w+ status=200`)
 	harness.WaitUntil(t, func() error {
-		bucket.RequireObject("photo", photo)
-		if !line.MatchString(cluster.ReadLog("gateway-1")) {
-			return fmt.Errorf("the log of gateway-1 has no line that matches %s", line)
+		bucket.RequireObject("photo", bucket.PutRandomObject("photo", 1000))
+		for _, operation := range []string{"PutObject", "GetObject"} {
+			line := regexp.MustCompile(`msg="slow request" .* operation=` + operation + ` bucket=photos key=photo ` +
+				`admission_ms=\d+ .* data_ms=\d{3,} .* data_node=data-1 data_node_ms=\d{3,} access_key=\w+ status=200`)
+			if !line.MatchString(cluster.ReadLog("gateway-1")) {
+				return fmt.Errorf("the log of gateway-1 has no line that matches %s", line)
+			}
 		}
 		return nil
 	})

@@ -14,6 +14,7 @@ import (
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/gateway/admission"
+	"photostore/internal/gateway/requesttrace"
 )
 
 // Label identifies the object to which a blob belongs.
@@ -165,6 +166,9 @@ func (w *blobWrite) completeCall(
 		w.rerouted = append(w.rerouted, completed)
 		return nil, true
 	}
+	if !w.isFinished {
+		w.traceCall(completed.call)
+	}
 	var ack model.Ack
 	if err == nil {
 		ack = response.Ack
@@ -192,6 +196,13 @@ func (w *blobWrite) finish() {
 		w.completeCall(pending, nil, rpc.ErrRerouted)
 	}
 	for _, call := range w.sentCalls {
+		if !call.isFinished() {
+			w.traceCall(call)
+		}
 		call.cancelIfPending()
 	}
+}
+
+func (w *blobWrite) traceCall(call *nodeCall) {
+	requesttrace.GetTrace(w.ctx).RecordDataNode(call.node.Name, w.client.getTime()-call.startedAt)
 }
