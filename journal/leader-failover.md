@@ -62,3 +62,21 @@ The transport closes a silent connection after about 5 s, which drops the backlo
 A leader handed over when its apply made no progress for 1.5 s and a follower had *stored* the log. A slow command is slow everywhere, so
 the successor did the same. It now hands over only if the successor has finished the same kind of work, and in at most half the time.
 A stalled log still moves leadership after 1.5 s, and a stalled apply after 1.5 to 2 s, since reports come once a second.
+
+## A second frozen member
+
+When a zone fails, the first member in the campaign order may fail with the leader, and the next one waited 150 ms for its turn. A turn now ends after one tick, unless its member has sent a pre-vote request.
+Split votes need no rule: candidates draw random terms, so the one with the lower term gives way.
+
+One silence of 0.3 s used to raise the timeout to 0.6 s for 30 s, which left too little of a second for a PUT. It now rises to 0.45 s, and to 0.6 s only after a second silence of 0.25 s.
+
+Five members and nine data nodes shared one core, at 1,000 requests/s. The leader, the first other member and three data nodes were stopped for 3 s, five times in each of three alternating runs.
+A DELETE needs only a commit, so its latency covers the election, the recovery log and the gateway's search for the leader.
+
+| | Before | Now |
+|---|--:|--:|
+| Longest DELETE of a freeze | 375–537 ms, and about 1 s in one freeze of each run | 336–393 ms |
+| Worst second's DELETE p99 from the return on | 950–1,098 ms | 193–283 ms |
+
+The second row and the outliers of 1 s also reflect other changes of the same period, above all that stalled PUTs no longer overload the gateway. With nine cores, four freezes took 266 to 309 ms, and the return's p99 was 20 ms.
+The new leader inherits the recovery log's epoch 1 to 2 ms after its election. A gateway needs no polling, because a follower holds its read until there is a leader.

@@ -59,3 +59,6 @@ With `--memory 2GiB`, marking took 25 to 39 ms every 4 s. The hosts took up to 1
 A follower now uses 3.5 cores: 1.06 in point reads, of which 0.67 in `pread`, 0.8 in flushes and compactions, 0.5 in the apply loop and 0.05 in garbage collection.
 
 One cold start of the whole group came directly after 4 million commits at the ceiling. Its first 20 s had a p99 of 0.4 to 0.9 s, and the next 10 s a commit p99 of 340 ms. The saturated blob filter is the suspected cause.
+
+A later attempt did not reproduce that: 3 million objects, a burst of 0.9 million commits, a restart of all members, and then 8,000 lookups/s with a p99 of 12 to 15 ms.
+A deep level 0 is not the cause by itself. With 16 overlapping tables, a cold lookup read 1.2 blocks (`TestColdLookupsAfterABurstReadFewBlocks`).
