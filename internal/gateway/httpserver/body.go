@@ -49,15 +49,30 @@ func (b *requestBody) Read(data []byte) (count int, err error) {
 	if b.needsContinue {
 		b.response.WriteHeader(http.StatusContinue)
 	}
-	now := time.Now()
-	connection := b.response.connection
-	if now.Sub(b.deadlineSetAt) >= connection.server.BodyTimeout/deadlineSlackDivisor {
-		b.deadlineSetAt = now
-		connection.setReadTimeout(connection.server.BodyTimeout)
-	}
+	input := &b.response.connection.input
+	input.body = b
 	count, b.err = b.source.Read(data)
+	input.body = nil
 	b.readSize += int64(count)
 	return count, b.err
+}
+
+// socketReader renews the body timeout at each read of the socket. One read of a chunked body can take many.
+type socketReader struct {
+	connection *connection
+	// body is nil outside requestBody.Read.
+	body *requestBody
+}
+
+func (r *socketReader) Read(data []byte) (int, error) {
+	if r.body != nil {
+		now, timeout := time.Now(), r.connection.server.BodyTimeout
+		if now.Sub(r.body.deadlineSetAt) >= timeout/deadlineSlackDivisor {
+			r.body.deadlineSetAt = now
+			r.connection.setReadTimeout(timeout)
+		}
+	}
+	return r.connection.socket.Read(data)
 }
 
 // Close leaves the rest of the body to connection.discardBody.

@@ -38,6 +38,7 @@ type connection struct {
 	server   *Server
 	socket   net.Conn
 	state    atomic.Int32
+	input    socketReader
 	recorder headerRecorder
 	reader   *bufio.Reader
 	parser   parser
@@ -53,7 +54,8 @@ type connection struct {
 
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{server: server, socket: socket, output: socket, finished: make(chan struct{})}
-	c.recorder = headerRecorder{source: socket, memory: &c.memory}
+	c.input.connection = c
+	c.recorder = headerRecorder{source: &c.input, memory: &c.memory}
 	c.memory.account, _ = getTransport(socket).(MemoryAccount)
 	bufferSize := readBufferSize
 	if _, isEncrypted := socket.(*tls.Conn); isEncrypted {

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -232,6 +233,26 @@ func TestStalledBodyTimesOut(t *testing.T) {
 	assert.Equal(t, http.StatusBadRequest,
 		client.sendRequest("PUT / HTTP/1.1\r\nHost: test\r\nContent-Length: 2\r\n\r\no").status)
 	client.requireClosed()
+}
+
+func TestChunkThatKeepsArrivingDoesNotTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newServer(serveEcho)
+		socket, accepted := net.Pipe()
+		defer socket.Close()
+		go newConnection(server, accepted).serveRequests()
+		go func() {
+			_, _ = io.WriteString(socket, "PUT / HTTP/1.1\r\nHost: test\r\nTransfer-Encoding: chunked\r\n\r\n5\r\n")
+			for _, piece := range []string{"p", "h", "o", "t", "o\r\n0\r\n\r\n"} {
+				time.Sleep(server.BodyTimeout / 2)
+				_, _ = io.WriteString(socket, piece) // The response shows a failure.
+			}
+		}()
+		response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		assert.Equal(t, http.StatusOK, response.StatusCode)
+	})
 }
 
 func TestShutdownWaitsForTheRequestInProgress(t *testing.T) {
