@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/gateway/dataclient"
@@ -26,12 +24,6 @@ const (
 	congestionDuration = 1700 * time.Millisecond
 	// congestedQueueDelay shows a link that queues instead of dropping. It exceeds a delayed acknowledgement of 40 ms.
 	congestedQueueDelay = 100 * time.Millisecond
-	// The clients' connections show a congestion only if minSenderCount of them have bytes in flight. One check
-	// asks the kernel about at most maxInspectedCount.
-	minSenderCount    = 32
-	maxInspectedCount = 128
-	// tcpRecoveryState is TCP_CA_Recovery. The one state above it follows a retransmission timeout.
-	tcpRecoveryState = 3
 	// maxDeliveryTime bounds the time for which a slow client counts against a congested link.
 	maxDeliveryTime = 2 * time.Second
 )
@@ -46,12 +38,13 @@ type congestionControl struct {
 	link *dataclient.Link
 	// measureLoss is rpc.Client.MeasureLoss.
 	measureLoss func() rpc.Loss
-	// listSenders is socketTable.listSenders.
-	listSenders func() []*unix.TCPInfo
+	// sampleSockets is socketTable.sampleSockets.
+	sampleSockets func() []socketSample
 
 	isCongested, hasNewTransfer atomic.Bool
 	// Only checkLoss uses these.
 	sentBytes, lostBytes float64
+	clients              clientCongestion
 	congestedAt          time.Time
 
 	mutex      sync.Mutex
@@ -90,7 +83,7 @@ func (c *congestionControl) checkLoss() {
 	var areClientsCongested bool
 	wasCongested := c.isCongested.Load()
 	if c.hasNewTransfer.Swap(false) || wasCongested {
-		loss, areClientsCongested = c.measureLoss(), hasCommonCongestion(c.listSenders())
+		loss, areClientsCongested = c.measureLoss(), c.clients.checkSamples(c.sampleSockets(), wasCongested)
 	}
 	c.sentBytes = lossRetention*c.sentBytes + float64(loss.SentBytes)
 	c.lostBytes = lossRetention*c.lostBytes + float64(loss.RetransmittedBytes)
@@ -103,49 +96,6 @@ func (c *congestionControl) checkLoss() {
 		c.congestedAt = time.Now()
 	}
 	c.isCongested.Store(time.Since(c.congestedAt) < congestionDuration)
-}
-
-// hasCommonCongestion reports whether the senders have a common bottleneck: nearly all queue, or most are repairing
-// a loss at this instant. A client's own poor network affects only that client.
-func hasCommonCongestion(senders []*unix.TCPInfo) bool {
-	queueingCount, recoveringCount := 0, 0
-	for _, sender := range senders {
-		if (time.Duration(sender.Rtt)-time.Duration(sender.Min_rtt))*time.Microsecond >= congestedQueueDelay {
-			queueingCount++
-		}
-		if sender.Ca_state >= tcpRecoveryState {
-			recoveringCount++
-		}
-	}
-	// The average of a connection that has just been idle does not show the queue yet.
-	count := len(senders)
-	return count >= minSenderCount && (10*queueingCount >= 9*count || 2*recoveringCount > count)
-}
-
-// listSenders describes some of the connections that have unacknowledged bytes.
-func (t *socketTable) listSenders() (senders []*unix.TCPInfo) {
-	for _, open := range t.listRecentSockets() {
-		if info, err := open.getTCPInfo(); err == nil && info.Unacked > 0 {
-			senders = append(senders, info)
-		}
-	}
-	return senders
-}
-
-// listRecentSockets returns up to maxInspectedCount connections that have a request or have just had one. The
-// kernel can still hold its whole response.
-func (t *socketTable) listRecentSockets() (recent []*clientSocket) {
-	now := t.clock.getUptime()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for open := range t.sockets {
-		if open.isInRequest.Load() || open.readWait.getWait(now) < maxDeliveryTime {
-			if recent = append(recent, open); len(recent) == maxInspectedCount {
-				break
-			}
-		}
-	}
-	return recent
 }
 
 // endDeliveries is called every scanInterval.

@@ -19,11 +19,11 @@ import (
 
 const testPhotoSize = 2 << 20
 
-func listNoSenders() []*unix.TCPInfo { return nil }
+func listNoSenders() []socketSample { return nil }
 
 // runCongestionControl passes check a function that sends a photo, and returns once deliver has.
 func runCongestionControl(
-	t *testing.T, measureLoss func() rpc.Loss, listSenders func() []*unix.TCPInfo,
+	t *testing.T, measureLoss func() rpc.Loss, listSenders func() []socketSample,
 	check func(t *testing.T, sendPhoto func(deliver func()) error),
 ) {
 	synctest.Test(t, func(t *testing.T) {
@@ -33,7 +33,7 @@ func runCongestionControl(
 				return rpc.Loss{}
 			}
 			return measureLoss()
-		}, listSenders: listSenders}
+		}, sampleSockets: listSenders}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go wait.Repeat(ctx, lossInterval, control.checkLoss)
@@ -114,12 +114,12 @@ func TestSlowClientsAreNotLimitedWithoutHeavyLoss(t *testing.T) {
 // clients' connections do.
 func measureLongestDelivery(t *testing.T, hasPeerTraffic bool) (longestDelivery time.Duration) {
 	var queueDelay, senderCount atomic.Int64
-	listSenders := func() []*unix.TCPInfo {
+	listSenders := func() []socketSample {
 		if hasPeerTraffic {
 			return nil
 		}
-		sender := &unix.TCPInfo{Rtt: uint32(time.Duration(queueDelay.Load()).Microseconds())}
-		return slices.Repeat([]*unix.TCPInfo{sender}, int(senderCount.Load()))
+		sender := &unix.TCPInfo{Unacked: 2, Rtt: uint32(time.Duration(queueDelay.Load()).Microseconds())}
+		return slices.Repeat([]socketSample{{TCPInfo: sender}}, int(senderCount.Load()))
 	}
 	measureLoss := func() rpc.Loss {
 		if !hasPeerTraffic {
@@ -151,7 +151,7 @@ func TestLinkThatQueuesWithoutLossIsBounded(t *testing.T) {
 }
 
 func TestDelayedAcknowledgementsAreNoCongestion(t *testing.T) {
-	control := &congestionControl{listSenders: listNoSenders, measureLoss: func() rpc.Loss {
+	control := &congestionControl{sampleSockets: listNoSenders, measureLoss: func() rpc.Loss {
 		return rpc.Loss{SentBytes: 1 << 10, QueueDelay: 45 * time.Millisecond}
 	}}
 	assert.False(t, control.isActive())
@@ -164,15 +164,27 @@ func TestLinkWithOnlyCachedDownloadsIsBounded(t *testing.T) {
 }
 
 func TestOnlyDelayOrLossOfMostClientsIsACongestion(t *testing.T) {
-	healthy := &unix.TCPInfo{Rtt: 300_000, Min_rtt: 290_000}
-	queueing, recovering := &unix.TCPInfo{Rtt: 300_000, Min_rtt: 1000}, &unix.TCPInfo{Ca_state: tcpRecoveryState}
-	listSenders := func(healthyCount, otherCount int, other *unix.TCPInfo) []*unix.TCPInfo {
-		return append(slices.Repeat([]*unix.TCPInfo{healthy}, healthyCount),
-			slices.Repeat([]*unix.TCPInfo{other}, otherCount)...)
+	checkSamples := func(wasCongested bool, healthyCount, otherCount int, other unix.TCPInfo) bool {
+		other.Unacked = 2
+		healthy := socketSample{TCPInfo: &unix.TCPInfo{Unacked: 2, Rtt: 300_000, Min_rtt: 290_000}}
+		return new(clientCongestion).checkSamples(append(slices.Repeat([]socketSample{healthy}, healthyCount),
+			slices.Repeat([]socketSample{{TCPInfo: &other}}, otherCount)...), wasCongested)
 	}
-	assert.True(t, hasCommonCongestion(listSenders(5, 95, queueing)))
-	assert.True(t, hasCommonCongestion(listSenders(40, 60, recovering)))
-	assert.False(t, hasCommonCongestion(listSenders(20, 80, queueing)))
-	assert.False(t, hasCommonCongestion(listSenders(60, 40, recovering)))
-	assert.False(t, hasCommonCongestion(listSenders(0, minSenderCount-1, queueing)))
+	queueing := unix.TCPInfo{Rtt: 300_000, Min_rtt: 50_000}
+	recovering := unix.TCPInfo{Rtt: 50_000, Min_rtt: 50_000, Ca_state: tcpRecoveryState}
+	assert.True(t, checkSamples(false, 5, 95, queueing))
+	assert.True(t, checkSamples(false, 40, 60, recovering))
+	assert.False(t, checkSamples(false, 20, 80, queueing))
+	assert.False(t, checkSamples(false, 60, 40, recovering))
+	assert.False(t, checkSamples(false, 0, minSenderCount-1, queueing))
+	assert.True(t, checkSamples(true, 0, minBoundedSenderCount, queueing))
+}
+
+func TestShortQueueIsACongestionOnlyTowardsANearPeer(t *testing.T) {
+	var clients clientCongestion
+	queueing := socketSample{TCPInfo: &unix.TCPInfo{Unacked: 3, Rtt: 70_000, Min_rtt: 45_000}}
+	samples := slices.Repeat([]socketSample{queueing}, minSenderCount)
+	assert.False(t, clients.checkSamples(samples, false))
+	assert.False(t, clients.checkSamples([]socketSample{{TCPInfo: &unix.TCPInfo{Rtt: 100, Min_rtt: 100}}}, false))
+	assert.True(t, clients.checkSamples(samples, false))
 }

@@ -101,7 +101,7 @@ func newServer(config Config, spoolFile *spool.File) *server {
 		runtime.GOMAXPROCS(0), s.saturation.isSaturated.Load, s.metrics.newRefusalRecorder("cpu"))
 	s.link = dataclient.NewLink(config.Memory.TransferBytes, s.metrics.newRefusalRecorder("link"))
 	s.congestion.link, s.congestion.measureLoss = s.link, func() rpc.Loss { return rpc.Loss{} }
-	s.congestion.listSenders = s.sockets.listSenders
+	s.congestion.sampleSockets = s.sockets.sampleSockets
 	return s
 }
 

@@ -19,11 +19,15 @@ A refusal costs up to two thirds of an answer and frees its connection for a ret
 each of which can be refused once for each wait. During an overload, the wait is now at most 1.5 s, and the pace still governs the quicker refusals. The model of one core with 1,000 connections,
 in which refusals do cost, keeps 90% of its goodput. A burst keeps its 8 s, since it begins no overload.
 
-**Fix of the cached downloads.** Each check also samples up to 128 client connections. The link is congested if at least 32 have bytes in flight, and nine tenths of those queue for 100 ms or
-more than half are repairing a loss. Poor networks of single clients reach neither share. Only the model of `congestion_test.go` has checked this, and no real link.
+**Fix of the cached downloads.** Each check also samples up to 128 client connections. The link is congested if at least 32 have bytes in flight, and nine tenths of those queue or
+more than half are repairing a loss. Poor networks of single clients reach neither share. The first version asked for a delay of 100 ms above each connection's shortest round trip. It passed
+the model, and changed nothing on a `veth` pair with `tbf rate 400mbit`: the kernel kept the local queue at 50 to 100 ms, and connections that opened meanwhile took that for their shortest.
+The gateway now remembers the addresses that have answered within 5 ms, for which 25 ms suffice. With cached objects of 512 KiB at three times the link's capacity and a timeout of 10 s,
+the completed downloads rose from 8.7 to 47.7 MB/s, which is the whole link, in one run each. Distant clients still need 100 ms or loss.
 
 **The test of slow transfers** failed again on loaded machines. On one core with 60 busy loops it failed with 400 `RequestTimeout`: starting its 160 transfers took over a minute, so the first
-uploads had been silent for longer than the gateway allows. Its clients now move a few bytes every 10 s. The search also found that the gate of the transfer memory counted as one of
+uploads had been silent for longer than the gateway allows. Its clients now move a few bytes every 10 s. It then still failed, through a bug of the gateway: the timeout
+was renewed for each read of the body, and one read of a chunked body waits for a whole buffer. It is now renewed for each read of the socket. The search also found that the gate of the transfer memory counted as one of
 requests. It refused even a single transfer after 2 s, which can explain the 503 below with a stall of only 3 s. It now waits for 8 s, unless more than 32 transfers do.
 
 **The stalled spool** also explains one failure of `TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed` on a loaded machine: freezing the spool's file system for 11 s
