@@ -62,6 +62,9 @@ before either. A closed loop of the main job served 24,200 to 37,400 requests/s 
 Two rows missed. Listings and deletes alone lost up to a quarter, so their bounds rose to 64 pages and 6,000 keys. And the flood of PUTs delayed the feed whenever
 200 of its waiters were refused at once and sent their bodies again, so a window now spreads its refusals.
 
+Those changes have been measured only on a shared machine at a load average of 35 to 70, with four cores, in one run each. There the feed's GET p99 fell from 762 to 86 ms beside the PUTs, from 183 to 47 ms
+beside 16 clients of DeleteObjects, and from 528 to 70 ms beside 256 of LIST. Alone, the listings served 950 a second against 1,021 before, and the deletes 46 against 54.
+
 ## Reads and stalled writes
 
 Two mechanisms let stalled writes stop reads. Uploads could take all of the transfer memory, and now get three quarters.

@@ -53,6 +53,8 @@ func runClusterModel(t *testing.T, check func(t *testing.T, cluster *clusterMode
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go wait.Repeat(ctx, AdjustInterval, func() { cluster.shares.AdjustWindows(time.Now()) })
+		// The order of simultaneous events is random, so no phase of a test begins at an adjustment.
+		time.Sleep(AdjustInterval/2 + time.Microsecond)
 		check(t, cluster)
 		time.Sleep(accountTimeout + time.Second)
 		for name := range cluster.shares.accounts.Range {

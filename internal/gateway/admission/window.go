@@ -44,7 +44,8 @@ const (
 	improvedShare = 0.75
 	starvedShare  = 0.6
 
-	// throttleTimeout with a backlog shows a flood, and without one ends a throttling.
+	// A window that stays full for floodTimeout shows a flood. throttleTimeout without a backlog ends a throttling.
+	floodTimeout    = 125 * time.Millisecond
 	throttleTimeout = 250 * time.Millisecond
 	// feedbackTimeout bounds the wait for the excess of a window to end, and for a round.
 	feedbackTimeout = 3 * time.Second
@@ -184,7 +185,7 @@ func (w *window) adjustCapacity(now time.Time, lighter *feedback, isAlone bool, 
 	}
 	capacity := float64(w.gate.GetCapacity())
 	// A burst soon fits a growing window. A flood does not, and is throttled before the others are late.
-	hasBacklog := isFull && (w.isThrottled || now.Sub(w.hadRoomAt) >= throttleTimeout)
+	hasBacklog := isFull && (w.isThrottled || now.Sub(w.hadRoomAt) >= floodTimeout)
 	switch {
 	case worst != nil && w.peakCost > minWindow &&
 		(worst.missesLimit() || (hasBacklog && worst.pressure > shrinkPressure)):
