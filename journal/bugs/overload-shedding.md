@@ -19,6 +19,17 @@ A refusal costs up to two thirds of an answer and frees its connection for a ret
 each of which can be refused once for each wait. During an overload, the wait is now at most 1.5 s, and the pace still governs the quicker refusals. The model of one core with 1,000 connections,
 in which refusals do cost, keeps 90% of its goodput. A burst keeps its 8 s, since it begins no overload.
 
+That changed little on real processes of a busy machine. A saturated core stalls often, each stall excused the backlog anew, and the oldest waiters were served after 4 s. A wait of 3 s in a backlog that
+is not draining now begins an overload despite any stall. `FACTORS=1.5 scripts/bench-overload.sh cpu --duration 12s --photos 5000`, at a load average of 30 to 70:
+
+| Build | Completions, % of the capacity | 503 answers | Admitted GET p99, ms | Refusal p99, ms |
+|---|--:|--:|--:|--:|
+| Before, two runs | 77, 80 | 0, 2,661 | 4,293, 4,178 | None, 2,064 |
+| With the bound of 1.5 s | 69 | 14,869 | 4,096 | 4,293 |
+| With both rules | 75 | 13,781 | 1,761 | 3,195 |
+
+Admitted requests are therefore still far over their limit at the 99th percentile, and the manual says so.
+
 **Fix of the cached downloads.** Each check also samples up to 128 client connections. The link is congested if at least 32 have bytes in flight, and nine tenths of those queue or
 more than half are repairing a loss. Poor networks of single clients reach neither share. The first version asked for a delay of 100 ms above each connection's shortest round trip. It passed
 the model, and changed nothing on a `veth` pair with `tbf rate 400mbit`: the kernel kept the local queue at 50 to 100 ms, and connections that opened meanwhile took that for their shortest.

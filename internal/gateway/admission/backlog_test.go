@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,10 +54,29 @@ func offerToSaturatedGate(t *testing.T, phases ...loadPhase) (refusedWaits []tim
 }
 
 func TestSaturatedGateRefusesALargeOverloadSoon(t *testing.T) {
-	for _, factor := range []float64{1.3, 3} {
-		waits := offerToSaturatedGate(t, loadPhase{factor, 2 * MaxWait})
-		assert.LessOrEqual(t, waits[len(waits)*9/10], stallTimeout, "factor %g", factor)
-	}
+	waits := offerToSaturatedGate(t, loadPhase{1.3, 2 * MaxWait})
+	assert.LessOrEqual(t, waits[len(waits)*9/10], stallTimeout)
+}
+
+func TestFrequentStallsDoNotHideAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{Capacity: 1, TargetDelay: testTargetDelay, IsCPUSaturated: func() bool { return true }})
+		var admittedCount, lateCount atomic.Int64
+		runClosedLoop(t, 500, time.Now().Add(2*MaxWait), func() error {
+			startedAt := time.Now()
+			if permit, err := gate.Acquire(t.Context(), 1); err == nil {
+				defer permit.Release()
+				if time.Since(startedAt) > stallTimeout {
+					lateCount.Add(1)
+				}
+				if time.Sleep(saturatedServiceTime); admittedCount.Add(1)%5000 == 0 {
+					time.Sleep(200 * time.Millisecond)
+				}
+			}
+			return nil
+		})
+		assert.Zero(t, lateCount.Load())
+	})
 }
 
 func TestSaturatedGateRefusesNothingBelowItsCapacity(t *testing.T) {

@@ -11,6 +11,8 @@ const (
 	stallTimeout = 2 * time.Second
 	// MaxWait bounds every wait, also while the CPU is saturated.
 	MaxWait = 8 * time.Second
+	// maxExcusedWait shows an overload despite any stall. It is below MaxWait/2, from which the oldest go first again.
+	maxExcusedWait = 3 * time.Second
 	// overloadInterval without a refusal ends an overload.
 	overloadInterval = 500 * time.Millisecond
 	// resumeTimeout is the age at which a backlog resumes a recent overload. At 1.1 times the capacity, it adds
@@ -130,7 +132,9 @@ func (q *queue) shouldRefuseOldest(now, drainDeadline time.Time, isCPUSaturated 
 		q.drainingLength = max(q.drainingLength, length)
 		// On a saturated CPU, the newest-first order alone can make the oldest wait long.
 		isBacklogOld := now.Sub(q.shortAt) >= q.getBurstTimeout() && now.After(drainDeadline) && !isDraining
-		beginsOverload = isBacklogOld || (wait >= stallTimeout && !isCPUSaturated)
+		// Such a CPU also stalls often, which must not excuse a backlog for ever.
+		isOverdue := wait >= maxExcusedWait && !isDraining
+		beginsOverload = isBacklogOld || isOverdue || (wait >= stallTimeout && !isCPUSaturated)
 	} else {
 		beginsOverload = q.isLong() && (wait >= stallTimeout || q.mayResumeOverload(now))
 	}
