@@ -64,6 +64,8 @@ Two rows missed. Listings and deletes alone lost up to a quarter, so their bound
 
 Those changes have been measured only on a shared machine at a load average of 35 to 70, with four cores, in one run each. There the feed's GET p99 fell from 762 to 86 ms beside the PUTs, from 183 to 47 ms
 beside 16 clients of DeleteObjects, and from 528 to 70 ms beside 256 of LIST. Alone, the listings served 950 a second against 1,021 before, and the deletes 46 against 54.
+On five cores at a load average of about 10, the final build had these GET and PUT p99: 39 and 152 ms beside 16 clients of DeleteObjects, 36 and 150 beside 256, 24 and 71 beside the listings,
+and 38 and 74 beside the copies. **The flood of large PUTs still misses the limits in most runs:** 41 and 70, 207 and 299, and 406 and 602 ms.
 
 ## Reads and stalled writes
 

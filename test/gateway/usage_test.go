@@ -29,11 +29,13 @@ func TestUsageCountsOnlyVerifiedKeysAndExistingBuckets(t *testing.T) {
 	}
 	// A request is counted after its response has been sent.
 	harness.WaitUntil(t, func() error {
-		if count := cluster.ReadMetric("gateway-2", "photostore_gateway_key_requests_total", "(unverified)"); count < 2 {
+		count := cluster.ReadMetric("gateway-2", "photostore_gateway_key_requests_total", "(unverified)")
+		if count < 2 {
 			return fmt.Errorf("%g requests are unverified, expected 2", count)
 		}
 		for _, name := range []string{"sent", "received"} {
-			size := cluster.ReadMetric("gateway-2", "photostore_gateway_key_"+name+"_bytes_total", accessKeyID, "photos")
+			metricName := "photostore_gateway_key_" + name + "_bytes_total"
+			size := cluster.ReadMetric("gateway-2", metricName, accessKeyID, "photos")
 			if size < 100_000 {
 				return fmt.Errorf("%g bytes were %s, expected at least 100000", size, name)
 			}
