@@ -66,6 +66,8 @@ Those changes have been measured only on a shared machine at a load average of 3
 beside 16 clients of DeleteObjects, and from 528 to 70 ms beside 256 of LIST. Alone, the listings served 950 a second against 1,021 before, and the deletes 46 against 54.
 On five cores at a load average of about 10, the final build had these GET and PUT p99: 39 and 152 ms beside 16 clients of DeleteObjects, 36 and 150 beside 256, 24 and 71 beside the listings,
 and 38 and 74 beside the copies. **The flood of large PUTs still misses the limits in most runs:** 41 and 70, 207 and 299, and 406 and 602 ms.
+Traces show the cause at its start: the window doubled to as much as 1.3 GiB before the feed was late. Allowing only the slowest growth while little of the window's work had ended gave GET p99 of
+49, 141 and 45 ms. It is not kept, because it also took the innocent job's p99 at a delay of 300 ms from 1.0 to 1.27 s, above its test's bound.
 
 ## Reads and stalled writes
 
