@@ -31,6 +31,7 @@ func ListDisasters() []Scenario {
 		{"loss-of-all-replicas", (*simulation).runLossOfAllReplicas},
 		{"full-racks", (*simulation).runFullRacks},
 		{"crash-loop", (*simulation).runCrashLoop},
+		{"silent-rack", (*simulation).runSilentRack},
 		{"forgotten-term", (*simulation).runForgottenTerm},
 		{"sole-voter-rollback", (*simulation).runSoleVoterRollback},
 		{"majority-rollback", (*simulation).runMajorityRollback},

@@ -83,7 +83,8 @@ func (c *cluster) start() error {
 		return err
 	}
 	var key map[string]string
-	err := c.runCommand(&key, "init", fmt.Sprint("--partitions=", c.Partitions), "--repair-delay", c.RepairDelay.String())
+	err := c.runCommand(&key, "init", fmt.Sprint("--partitions=", c.Partitions),
+		"--repair-delay", c.RepairDelay.String())
 	if err != nil {
 		return err
 	}
@@ -188,7 +189,8 @@ func (c *cluster) waitUntilSafe() error {
 	for deadline := time.Now().Add(settleTimeout); ; time.Sleep(time.Second) {
 		var status statusapi.Status
 		err := c.runCommand(&status, "status")
-		isServing := !slices.ContainsFunc(status.Gateways, func(gateway statusapi.GatewayStatus) bool { return !gateway.IsUp })
+		isServing := !slices.ContainsFunc(status.Gateways,
+			func(gateway statusapi.GatewayStatus) bool { return !gateway.IsUp })
 		isComplete := len(status.DataNodes) == c.DataNodes && len(status.Gateways) == len(c.gateways)
 		if isComplete && isServing && status.IsSettled && status.Safety == statusapi.SafetySafe {
 			return nil

@@ -28,6 +28,7 @@ type options struct {
 	Binary          string        `arg:"" type:"existingfile" help:"The photostore binary."`
 	Directory       string        `arg:"" type:"path" help:"New directory for the nodes and their logs. It is kept."`
 	Faults          []string      `default:"freeze,cut,power" enum:"freeze,cut,power,kill" help:"Faults, in turn: freeze (SIGSTOP), cut (no packet passes), power (cut and SIGKILL) or kill."`
+	Leader          string        `default:"meta-1" help:"Leader before each fault. meta-1 and meta-4 are in the zone that fails."`
 	DataNodes       int           `default:"30" help:"Number of data nodes."`
 	GatewaysPerZone int           `default:"1" help:"Gateways in each zone. Only those of the surviving zones get requests."`
 	Partitions      int           `default:"65536" help:"Partitions of the ring."`
@@ -106,7 +107,7 @@ func (c *cluster) runGenerators(arguments ...string) ([]*bench.Result, error) {
 }
 
 func (c *cluster) measureFault(fault string) (*measurement, error) {
-	if err := errors.Join(c.waitUntilSafe(), c.runCommand(nil, "member", "transfer", "meta-1")); err != nil {
+	if err := errors.Join(c.waitUntilSafe(), c.runCommand(nil, "member", "transfer", c.Leader)); err != nil {
 		return nil, err
 	}
 	startAt := time.Now().Add(warmupTime + time.Second).Truncate(time.Second)

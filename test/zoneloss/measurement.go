@@ -37,8 +37,9 @@ func countUnserved(counts bench.Counts) int64 { return counts.Failed + counts.Dr
 // listSlowSeconds returns the seconds since the fault in which a p99 exceeded its limit.
 func (m *measurement) listSlowSeconds() (seconds []int) {
 	for index, interval := range m.summary.Series {
+		second := index - int(leadTime.Seconds())
 		for _, operation := range operations {
-			if second := index - int(leadTime.Seconds()); second >= 0 && interval[operation].P99 > p99Limits[operation] {
+			if second >= 0 && interval[operation].P99 > p99Limits[operation] {
 				seconds = append(seconds, second)
 				break
 			}

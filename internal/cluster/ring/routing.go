@@ -51,10 +51,15 @@ func (m *Map) ListWritablePartitions() []model.PartitionID {
 		rank := m.GetWritability(partition)
 		byRank[rank] = append(byRank[rank], partition.ID)
 	}
-	if len(byRank[Writable])*minPreferredDivisor >= m.GetPartitionCount() {
+	if !m.UsesDegradedPartitions(len(byRank[Writable])) {
 		return byRank[Writable]
 	}
 	return append(byRank[Writable], byRank[Degraded]...)
+}
+
+// UsesDegradedPartitions reports whether preferredCount partitions of the rank Writable are too few for all writes.
+func (m *Map) UsesDegradedPartitions(preferredCount int) bool {
+	return preferredCount*minPreferredDivisor < m.GetPartitionCount()
 }
 
 // AppendReadOrder appends the partition's holders to nodes in the order in which reads try them:

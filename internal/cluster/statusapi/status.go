@@ -132,6 +132,8 @@ type ReplicaChange struct {
 type PartitionCounts struct {
 	Total    int `json:"total"`
 	Writable int `json:"writable"`
+	// UsesSlowOwners means that so few partitions have no slow or retiring owner that uploads go to the others too.
+	UsesSlowOwners bool `json:"uses_slow_owners"`
 	// ByCopyCount[k] counts the partitions of which every blob is known to have k live copies.
 	ByCopyCount []int `json:"by_copy_count"`
 	// UnderSpread counts the partitions that have N copies, in fewer zones, racks or hosts than they should.

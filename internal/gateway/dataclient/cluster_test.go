@@ -119,7 +119,8 @@ func startLabelledCluster(t *testing.T, nodeCount int, getZone func(model.NodeID
 		cluster.nodes[id] = node
 		cluster.applyChange(t, ring.Change{
 			Register: []ring.Registration{{
-				Disk: model.DiskID(id), StartID: 1, Name: name, Address: address, Host: name, Zone: getZone(id), Weight: 1,
+				Disk: model.DiskID(id), StartID: 1, Name: name, Address: address, Host: name, Weight: 1,
+				Zone: getZone(id),
 			}},
 		})
 	}

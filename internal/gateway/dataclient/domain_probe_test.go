@@ -103,8 +103,8 @@ func TestWritesContinueOnSubstitutesThatTheirReportHasCaused(t *testing.T) {
 		writers.Go(func() {
 			assert.Eventually(t, func() bool {
 				stored, err := client.WriteBlob(t.Context(), testLabel, buffer.Wrap([]byte("during")))
-				return err == nil &&
-					cluster.current.Load().CheckAcks(stored.Ref.ID, stored.Placement.Acks, stored.Placement.Epoch) == nil
+				proof := stored.Placement
+				return err == nil && cluster.current.Load().CheckAcks(stored.Ref.ID, proof.Acks, proof.Epoch) == nil
 			}, time.Minute, time.Millisecond)
 		})
 	}

@@ -247,6 +247,10 @@ func diagnoseDataNode(status *statusapi.Status, node statusapi.DataNodeStatus) n
 	case node.IsStalled:
 		return diagnose("stalled", fmt.Sprintf("backfill has made no progress for %s", stallTimeout),
 			"read its log, and check its disk and network", "", true)
+	case node.State == "slow" && status.Partitions.UsesSlowOwners:
+		return diagnose("slow",
+			"the disk is slow, and uploads wait for it, because nearly every partition has such an owner",
+			"check the disks; if their whole zone or rack is stopped, uploads go to the others", "", false)
 	case node.State == "slow":
 		return diagnose("slow", "the disk is slow, so writes avoid it", "check the disk, or remove it", retireCommand,
 			false)

@@ -110,7 +110,7 @@ func (c *Controller) StepFailures(now time.Time, view View) *ring.Change {
 	return &ring.Change{Moves: moves}
 }
 
-// StepPlacement returns the next change toward the plan, or nil. It is called as StepFailures is, and may run beside it.
+// StepPlacement returns the next change toward the plan, or nil. It is called like StepFailures, and may run beside it.
 func (c *Controller) StepPlacement(now time.Time, view View) *ring.Change {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

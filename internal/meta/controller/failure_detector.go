@@ -262,8 +262,8 @@ func (d *failureDetector) isComplete() bool {
 	return true
 }
 
-// allowsSubstitutes reports whether this leader knows enough of the nodes to replace the absent ones. After it has found
-// a silent domain, it does not wait for a heartbeat from every other node, which takes longer in a larger fleet.
+// allowsSubstitutes reports whether this leader knows enough of the nodes to replace the absent ones. After it has
+// found a silent domain, it does not wait for a heartbeat from every other node, which takes longer in a larger fleet.
 func (d *failureDetector) allowsSubstitutes() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -83,9 +83,10 @@ type placementSummary struct {
 	// nodes is indexed by node ID.
 	nodes []nodeCounts
 	// pending is sorted by kind and then by fewest copies.
-	pending       []pendingMove
-	byCopyCount   []int
-	writableCount int
+	pending     []pendingMove
+	byCopyCount []int
+	// preferredCount counts the writable partitions of the rank ring.Writable.
+	writableCount, preferredCount int
 	// lowest is the minimum of each count over all partitions.
 	lowest ring.Redundancy
 	// unavailable are the partitions without a verified copy, and lastCopies those with one.
@@ -112,7 +113,10 @@ func summarizePlacement(placementMap *ring.Map, plan *planner.Plan) *placementSu
 		redundancy := placementMap.MeasureRedundancy(partition)
 		s.recordRedundancy(partition, redundancy)
 		s.countHolders(partition, redundancy.CopyCount)
-		if placementMap.GetWritability(partition) != ring.Unwritable {
+		switch placementMap.GetWritability(partition) {
+		case ring.Writable:
+			s.writableCount, s.preferredCount = s.writableCount+1, s.preferredCount+1
+		case ring.Degraded:
 			s.writableCount++
 		}
 		if isAwaitingReplicaCount(placementMap, partition) {

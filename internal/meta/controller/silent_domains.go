@@ -58,7 +58,8 @@ func (d *failureDetector) isDomainSilent(domain *ring.WidestDomain) bool {
 		upCount++
 		// A node that has returned during this term may have had no time for a heartbeat.
 		isHeard := seen.sequence > 0 || d.upSince[id] > 0
-		if isHeard && (d.clock-seen.receivedAt < domainSilenceTime || d.heartbeatCount-seen.sequence < minMissedHeartbeats) {
+		isRecent := d.clock-seen.receivedAt < domainSilenceTime || d.heartbeatCount-seen.sequence < minMissedHeartbeats
+		if isHeard && isRecent {
 			return false
 		}
 	}

@@ -31,6 +31,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 		Partitions: statusapi.PartitionCounts{
 			Total: s.placementMap.GetPartitionCount(), Writable: s.writableCount, ByCopyCount: s.byCopyCount,
 			UnderSpread: s.underSpreadCount, Unavailable: append([]model.PartitionID{}, listedPartitions...),
+			UsesSlowOwners: s.writableCount > 0 && s.placementMap.UsesDegradedPartitions(s.preferredCount),
 		},
 		Settings: statusapi.SettingsStatus{
 			RepairDelaySeconds: settings.RepairDelay.Seconds(), GCGraceSeconds: settings.GCGrace.Seconds(),

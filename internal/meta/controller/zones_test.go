@@ -250,3 +250,14 @@ func TestLossIsNotToleratedIfTheRecoveryLogNeedsTheZone(t *testing.T) {
 	f.runFor(time.Second)
 	require.Contains(t, f.controller.BuildStatus(f.now, f.view).DomainLosses[0].Reason, "no write quorum")
 }
+
+func TestStatusSaysWhetherUploadsAvoidSlowDisks(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, partitionCount, newZonedRegistrations(12))
+	for _, number := range f.listLastZone() {
+		f.getNode(number).report.IsSlow = true
+		f.runStep()
+		expected := map[bool]string{false: "writes avoid it", true: "uploads wait for it"}[number == 12]
+		require.Contains(t, fmt.Sprint(f.getStatus().Advice), expected)
+	}
+}
