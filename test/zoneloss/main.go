@@ -74,7 +74,7 @@ func runFaults(parsed options) error {
 		measured.print()
 		violations = errors.Join(violations, measured.check())
 	}
-	return violations
+	return errors.Join(violations, c.waitUntilSafe())
 }
 
 // runGenerators runs one generator in each surviving zone, and returns their results.
@@ -125,7 +125,7 @@ func (c *cluster) measureFault(fault string) (*measurement, error) {
 		return nil, err
 	}
 	measured.summary, measured.errors = merged.Summarize(), append(merged.WrongAnswers, merged.Errors...)
-	return measured, c.waitUntilSafe()
+	return measured, nil
 }
 
 // injectFault fails the first zone at measured.failedAt, and brings it back.
