@@ -190,6 +190,7 @@ A deleted photo's stripe is rewritten within 24 hours of its purge while any gro
 |---|---|---|
 | Groups in the map, their redundancy, and I1 for a stripe | `cluster/ring` | A model of the real disks never has fewer fragments than the map states, in 200 seeds of moves, restarts and outages |
 | The choice of the code, and the placement of slots | `meta/planner` | 1,500 random clusters of 15 to 120 nodes keep the replicas' tolerance, are within one slot of their targets, and crowd no domain during their moves |
+| Moves and repairs of slots, `SAFE`, maintenance and `check-stop` | `meta/controller` | With model data nodes, a join and a retirement never leave `SAFE`, and nine nodes rebuild all slots after the loss of a zone and a host |
 | Fragment IDs, encoding and the decoding of ranges | `cluster/model`, `cluster/stripecode` | The parity equals that of a separate Lagrange interpolation |
 | The tables, `QueueBlobs`, `AddStripe`, the purge and the queries | `meta/index` | A disk that follows the deletion log keeps every fragment of a live blob, and ends without a stripe of a deleted one, also with delayed and repeated commits |
 

@@ -182,6 +182,10 @@ func formatSafety(status *statusapi.Status) string {
 	if partitions.UnderSpread > 0 {
 		details = append(details, fmt.Sprintf("%d partitions are in too few failure domains", partitions.UnderSpread))
 	}
+	if groups := status.Groups; groups.IsDegraded() {
+		details = append(details, fmt.Sprintf("of %d stripe groups, %d lack a fragment and %d are in too few domains",
+			groups.Total, groups.Incomplete, groups.UnderSpread))
+	}
 	if status.LogNodes.IsDegraded() {
 		details = append(details, "a log node is down")
 	}

@@ -56,7 +56,8 @@ func (m *metaProcess) followLeadership(isLeader bool, term uint64) {
 func (m *metaProcess) getView() controller.View {
 	return controller.View{
 		State: m.commits.DescribeState(m.index.GetState()), Map: m.index.GetMap(), Settings: m.index.GetSettings(),
-		ReadUsage: m.readUsage, Log: metanode.BuildLogView(m.index, m.commits),
+		ReadUsage: m.readUsage, ReadGroupUsage: m.index.ListGroupDigests,
+		Log: metanode.BuildLogView(m.index, m.commits),
 	}
 }
 

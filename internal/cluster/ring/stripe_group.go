@@ -29,6 +29,15 @@ type Group struct {
 	Slots []*Partition
 }
 
+// ListHolders returns the holders of all slots, each once.
+func (g Group) ListHolders() (holders []model.NodeID) {
+	for _, slot := range g.Slots {
+		holders = append(holders, slot.ListHolders()...)
+	}
+	slices.Sort(holders)
+	return slices.Compact(holders)
+}
+
 // GetGroupCount returns the number of stripe groups.
 func (m *Map) GetGroupCount() int {
 	if len(m.chunks) == m.countRingChunks() {

@@ -54,6 +54,8 @@ type Status struct {
 	// RefusedNodes are not among DataNodes.
 	RefusedNodes []RefusedNode `json:"refused_nodes"`
 
+	// Groups is nil in a cluster without erasure coding.
+	Groups *GroupCounts `json:"stripe_groups,omitempty"`
 	// ReplicaChange is nil unless a change of ReplicaCount is unfinished.
 	ReplicaChange *ReplicaChange `json:"replica_change"`
 

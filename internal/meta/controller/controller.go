@@ -37,6 +37,8 @@ type View struct {
 	Log *LogView
 	// ReadUsage copies the current digest of every partition.
 	ReadUsage func() []model.Digest
+	// ReadGroupUsage does so for the mean slot of every stripe group. It is called only if the map has one.
+	ReadGroupUsage func() []model.Digest
 	// ClockOffset is the time by which the index dates backups, minus the leader's.
 	ClockOffset time.Duration
 }
@@ -200,16 +202,22 @@ func (c *Controller) refreshSummary(now time.Time, view View) {
 		c.isPlanStale = true
 	}
 	c.members = members
-	if c.summary != nil && !c.isPlanStale && placementMap.HasReplicaCountsOf(c.summary.placementMap) {
-		c.setSummary(placementMap, c.summary.plan)
+	groupUsage := view.readGroupUsage()
+	if c.summary != nil && !c.isPlanStale && placementMap.HasReplicaCountsOf(c.summary.placementMap) &&
+		placementMap.GetGroupCount() == c.summary.placementMap.GetGroupCount() {
+		c.setSummary(placementMap, c.summary.plan, c.summary.groups.plan, groupUsage)
 		return
 	}
-	c.setSummary(placementMap, planner.ComputePlan(placementMap, view.ReadUsage()))
+	c.setSummary(placementMap, planner.ComputePlan(placementMap, view.ReadUsage()),
+		planner.ComputeSlotPlan(placementMap, groupUsage), groupUsage)
 	c.isPlanStale = false
 }
 
-func (c *Controller) setSummary(placementMap *ring.Map, plan *planner.Plan) {
+func (c *Controller) setSummary(
+	placementMap *ring.Map, plan *planner.Plan, slotPlan *planner.SlotPlan, groupUsage planner.Usage,
+) {
 	c.summary = summarizePlacement(placementMap, plan)
+	c.summary.addGroups(slotPlan, groupUsage)
 	c.movement.recordOutstanding(c.summary.plannedVnodes + c.summary.runningVnodes)
 }
 

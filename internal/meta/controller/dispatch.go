@@ -85,6 +85,8 @@ type dispatcher struct {
 	// isReturning has the nodes that take vnodes back from substitutes in this change, which are at most returnLimit.
 	isReturning map[model.NodeID]bool
 	returnLimit int
+	// isGroupMoving has the stripe groups of which this change moves a slot.
+	isGroupMoving map[model.GroupID]bool
 }
 
 func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progress, usage planner.Usage) *dispatcher {
@@ -98,9 +100,11 @@ func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progre
 		isFlapping:       fleet.isFlapping,
 		isReturning:      map[model.NodeID]bool{},
 		returnLimit:      maxReturnsPerStep,
+		isGroupMoving:    map[model.GroupID]bool{},
 	}
 	if cost := fleet.blobBytes + fleet.blobCount*blobOverheadBytes; cost > 0 {
 		vnodeCount := int64(s.placementMap.GetPartitionCount() * s.placementMap.GetReplicaCount())
+		vnodeCount += int64(s.placementMap.GetGroupCount() * model.MaxSlotCount)
 		d.window = max(minWindow, int(windowBytes*vnodeCount/cost))
 	}
 	for node := range s.placementMap.Nodes() {
@@ -149,10 +153,8 @@ func isZoneLost(placementMap *ring.Map) bool {
 
 // estimateDiskBytes returns the space that one replica of the partition takes.
 func (d *dispatcher) estimateDiskBytes(partition model.PartitionID) int64 {
-	if d.usage == nil {
-		return 0
-	}
-	return d.usage[partition].Bytes + d.usage[partition].Count*recordOverheadBytes
+	digest := d.getDigest(d.usage, partition)
+	return digest.Bytes + digest.Count*recordOverheadBytes
 }
 
 // listMoves returns the moves to start, most urgent first. lastKind is the least urgent kind allowed.
@@ -195,7 +197,7 @@ func (d *dispatcher) admitReturn(partition *ring.Partition) bool {
 // isSpreadRestorableWithoutCopy reports whether the partition has no blobs, and owners that share more failure domains
 // than the planned ones. A substitute in such a partition is confirmed at once, so only the plan replaces it again.
 func (d *dispatcher) isSpreadRestorableWithoutCopy(partition *ring.Partition) bool {
-	return d.estimateDiskBytes(partition.ID) == 0 &&
+	return !partition.ID.IsSlot() && d.estimateDiskBytes(partition.ID) == 0 &&
 		d.countOverlaps(d.listPlannedClaims(partition)) < d.countOverlaps(listCurrentClaims(d.placementMap, partition))
 }
 
@@ -212,6 +214,9 @@ func (d *dispatcher) listPlannedClaims(partition *ring.Partition) []ring.Claim {
 // single step toward them, and a repair may go to a node outside the plan.
 func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 	partition := pending.partition
+	if partition.ID.IsSlot() {
+		return d.selectSlotClaims(pending)
+	}
 	if d.isRepairBlocked(partition, pending.copyCount) {
 		mustReplace := func(node *ring.Node) bool { return node.NeedsRepair() || isFullReceiver(partition, node) }
 		if claims := d.selector.replaceOwners(partition, mustReplace); d.reserveWindows(pending, claims) {

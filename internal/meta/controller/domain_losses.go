@@ -35,6 +35,8 @@ func (s *placementSummary) assessDataLosses(log *LogView, fleet fleetReport) (lo
 			loss.Reason = "some data nodes have no zone"
 		case s.lowest.DomainCounts[level] < 2:
 			loss.Reason = fmt.Sprintf("some objects have no verified copy in a second %s", level)
+		case s.groups.counts != nil && s.groups.lowest.ToleratedCounts[level] == 0:
+			loss.Reason = fmt.Sprintf("some stripes have too few verified fragments outside one %s", level)
 		case writableCount-largestCount < replicaCount:
 			loss.Reason = fmt.Sprintf("fewer than %d data nodes would remain for writes", replicaCount)
 		case log != nil && !keepsLogQuorum(s.placementMap, log.Current, fleet, level):

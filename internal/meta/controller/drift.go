@@ -44,6 +44,7 @@ func (c *Controller) correctDrift(now time.Time, view View) {
 	if plan == nil || now.Sub(previous.takenAt) < measurementInterval {
 		return
 	}
+	c.correctGroupDrift(view)
 	usage := view.ReadUsage()
 	balance := plan.MeasureBalance(placementMap, usage)
 	c.drift = driftMeasurement{takenAt: now, plan: plan, totalBytes: balance.TotalBytes}
@@ -66,7 +67,21 @@ func (c *Controller) correctDrift(now time.Time, view View) {
 	expectedGrowth := max(0, growth) * c.drift.steeringDeadline.Sub(now).Seconds() / now.Sub(previous.takenAt).Seconds()
 	if balance.Drift-planner.MaxWriteBias*expectedGrowth > planner.MaxDeviation {
 		c.drift.steeringDeadline = time.Time{}
-		c.setSummary(placementMap, planner.ComputePlan(placementMap, usage))
+		groups := c.summary.groups
+		c.setSummary(placementMap, planner.ComputePlan(placementMap, usage), groups.plan, groups.usage)
+	}
+}
+
+// correctGroupDrift updates the sizes of the slots, and replaces their plan if a member is too far from its share.
+func (c *Controller) correctGroupDrift(view View) {
+	s := c.summary
+	if s.groups.plan == nil {
+		return
+	}
+	usage := s.groups.usage
+	copy(usage, view.ReadGroupUsage())
+	if s.measureGroupBalance().Drift > 0 && !slices.ContainsFunc(planner.ListMembers(s.placementMap), isDown) {
+		c.setSummary(s.placementMap, s.plan, planner.ComputeSlotPlan(s.placementMap, usage), usage)
 	}
 }
 

@@ -120,7 +120,7 @@ func (d *failureDetector) followMap(next *ring.Map) {
 	}
 	d.interval = computeHeartbeatInterval(len(d.nodesByDisk))
 	if previous == nil {
-		for partition := range next.Partitions() {
+		for partition := range next.PartitionsAndSlots() {
 			for _, id := range partition.ListHolders() {
 				d.heldPartitions[id][partition.ID] = true
 			}

@@ -161,7 +161,9 @@ func (f *fakeFleet) runStep() {
 	copyCounts := make([]int, f.view.Map.GetPartitionCount())
 	for _, node := range f.nodes {
 		for partition := range node.copies {
-			copyCounts[partition]++
+			if !partition.IsSlot() {
+				copyCounts[partition]++
+			}
 		}
 	}
 	require.GreaterOrEqual(f.t, slices.Min(copyCounts), f.expectedCopyCount)
@@ -201,7 +203,8 @@ func (f *fakeFleet) reconcileNode(node *fakeNode) {
 			continue
 		}
 		isSource := func(other *fakeNode) bool { return !other.isStopped && other.copies[assigned.Partition] }
-		if mayCopy && !node.copies[assigned.Partition] && slices.ContainsFunc(f.nodes, isSource) {
+		if mayCopy && !node.copies[assigned.Partition] &&
+			(slices.ContainsFunc(f.nodes, isSource) || f.canDecode(assigned.Partition)) {
 			node.copies[assigned.Partition], mayCopy = true, false
 			node.report.CopiedBytes += bytesPerVnode
 		}

@@ -15,7 +15,7 @@ func (s *placementSummary) listLastCopyRepairs(clusterTime time.Time) (changes [
 	for _, id := range s.lastCopies {
 		var planned, unplanned []*ring.Node
 		isRepairStarted := false
-		for _, holder := range s.placementMap.GetPartition(id).ListHolders() {
+		for _, holder := range s.listSourceHolders(id) {
 			switch node := s.placementMap.GetNode(holder); {
 			case node.NeedsRepair() || isDead[holder]:
 				isRepairStarted = true

@@ -30,9 +30,9 @@ func (c *Controller) GetMovementVnodes(now time.Time, view View) int {
 	return c.movement.getTotal()
 }
 
-func sumBytes(usage planner.Usage, partitions []model.PartitionID) (total int64) {
+func (s *placementSummary) sumBytes(usage planner.Usage, partitions []model.PartitionID) (total int64) {
 	for _, partition := range partitions {
-		total += usage.GetBytes(partition)
+		total += s.getDigest(usage, partition).Bytes
 	}
 	return total
 }
@@ -45,7 +45,8 @@ func (c *Controller) describeMovement(state string, fleet fleetReport, usage pla
 		TotalVnodes:   c.movement.getTotal(),
 		PlannedVnodes: s.plannedVnodes, RunningVnodes: s.runningVnodes,
 		RepairVnodes: s.repairVnodes, DeferredVnodes: s.deferredVnodes,
-		RemainingBytes: sumBytes(usage, s.plannedCopies) + max(0, sumBytes(usage, s.runningCopies)-unconfirmedBytes),
+		RemainingBytes: s.sumBytes(usage, s.plannedCopies) +
+			max(0, s.sumBytes(usage, s.runningCopies)-unconfirmedBytes),
 	}
 	rate := c.copyRate.getRate()
 	if movement.State == "moving" && rate > 0 && movement.RemainingBytes > 0 {

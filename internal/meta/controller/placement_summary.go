@@ -80,6 +80,7 @@ type nodeCounts struct {
 type placementSummary struct {
 	placementMap *ring.Map
 	plan         *planner.Plan
+	groups       groupSummary
 	// nodes is indexed by node ID.
 	nodes []nodeCounts
 	// pending is sorted by kind and then by fewest copies.
@@ -90,6 +91,7 @@ type placementSummary struct {
 	// lowest is the minimum of each count over all partitions.
 	lowest ring.Redundancy
 	// unavailable are the partitions without a verified copy, and lastCopies those with one.
+	// The first slot of a stripe group stands for a group that is as close to a loss.
 	unavailable, lastCopies []model.PartitionID
 	// underSpreadCount counts the partitions whose N copies are in fewer domains than the plan's.
 	underSpreadCount int
@@ -126,10 +128,14 @@ func summarizePlacement(placementMap *ring.Map, plan *planner.Plan) *placementSu
 			s.compareWithPlan(partition, redundancy.CopyCount)
 		}
 	}
+	s.sortPending()
+	return s
+}
+
+func (s *placementSummary) sortPending() {
 	slices.SortStableFunc(s.pending, func(a, b pendingMove) int {
 		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.copyCount, b.copyCount))
 	})
-	return s
 }
 
 // recordRedundancy counts a partition by its copies and by their spread.
@@ -256,6 +262,6 @@ func (s *placementSummary) listDrainedNodes(state ring.NodeState) []model.NodeID
 // isSettled reports whether every partition has exactly its planned owners, live and confirmed.
 func (s *placementSummary) isSettled() bool {
 	hasWork := len(s.pending) > 0 || s.runningVnodes > 0 || len(s.listDrainedNodes(ring.NodeRetiring)) > 0 ||
-		s.describeReplicaChange() != nil
+		s.describeReplicaChange() != nil || (s.groups.counts != nil && s.groups.counts.Incomplete > 0)
 	return s.plan != nil && !hasWork && s.lowest.CopyCount == s.placementMap.GetReplicaCount()
 }

@@ -23,16 +23,28 @@ func (c *Controller) PreviewChange(view View, change *ring.Change) (*statusapi.P
 			placementMap.GetReplicaCount())
 	}
 	s, fleet := summarizePlacement(placementMap, plan), c.detector.buildFleetReport(view.Map)
+	groupUsage := view.readGroupUsage()
+	s.addGroups(planner.ComputeSlotPlan(placementMap, groupUsage), groupUsage)
 	balance, vnodesAfter := plan.MeasureBalance(placementMap, usage), make([]int, len(s.nodes))
 	for partition := range placementMap.Partitions() {
 		for _, id := range plan.GetOwners(partition.ID) {
 			vnodesAfter[id]++
 		}
 	}
+	slotCount := 0
+	for group := range placementMap.Groups() {
+		for _, id := range s.groups.plan.GetOwners(group.ID) {
+			vnodesAfter[id]++
+			slotCount++
+		}
+	}
+	for id, coded := range s.measureGroupBalance().Nodes {
+		balance.Nodes[id].Bytes += coded.Bytes
+	}
 	replicaCount := max(view.Map.GetTargetReplicaCount(), placementMap.GetTargetReplicaCount())
 	preview := &statusapi.Preview{
-		MovedVnodes: s.plannedVnodes, TotalVnodes: placementMap.GetPartitionCount() * replicaCount,
-		MovedBytes: sumBytes(usage, s.plannedCopies), Nodes: []statusapi.NodePreview{},
+		MovedVnodes: s.plannedVnodes, TotalVnodes: placementMap.GetPartitionCount()*replicaCount + slotCount,
+		MovedBytes: s.sumBytes(usage, s.plannedCopies), Nodes: []statusapi.NodePreview{},
 	}
 	if replicaCount > view.Map.GetTargetReplicaCount() {
 		preview.Shortage = explainReplicaShortage(placementMap, balance, fleet)

@@ -9,10 +9,12 @@ import (
 )
 
 // describeSpread sets status.Spread, and each data node's assigned bytes and share. It requires a plan.
-func (s *placementSummary) describeSpread(status *statusapi.Status, usage planner.Usage, balance planner.Balance) {
+func (s *placementSummary) describeSpread(
+	status *statusapi.Status, usage planner.Usage, balance, groupBalance planner.Balance,
+) {
 	assignedBytes, heldBytes := make([]int64, len(s.nodes)), make([]int64, len(s.nodes))
-	for partition := range s.placementMap.Partitions() {
-		size := usage.GetBytes(partition.ID)
+	for partition := range s.placementMap.PartitionsAndSlots() {
+		size := s.getDigest(usage, partition.ID).Bytes
 		for _, owner := range partition.Owners {
 			assignedBytes[cmp.Or(owner.SubstituteFor, owner.Node)] += size
 			heldBytes[owner.Node] += size
@@ -22,22 +24,23 @@ func (s *placementSummary) describeSpread(status *statusapi.Status, usage planne
 		}
 	}
 	meanVnodeBytes := float64(balance.TotalBytes) / float64(s.placementMap.GetPartitionCount())
-	spread := &status.Spread
+	spread, isEmpty := &status.Spread, balance.TotalBytes+groupBalance.TotalBytes == 0
 	level := s.plan.FailureDomain
 	spread.FailureDomain, spread.FailureDomainCount = level.String(), s.plan.FailureDomainCount
 	spread.VerifiedDomainCount, spread.ExpectedDomainCount = s.lowest.DomainCounts[level], s.plan.MinDomainCounts[level]
 	for index := range status.DataNodes {
 		node := &status.DataNodes[index]
-		node.AssignedBytes, node.ShareBytes = assignedBytes[node.ID], int64(node.TargetVnodes*meanVnodeBytes)
+		shareBytes := s.plan.GetTarget(node.ID)*meanVnodeBytes + groupBalance.Nodes[node.ID].ShareBytes
+		node.AssignedBytes, node.ShareBytes = assignedBytes[node.ID], int64(shareBytes)
 		if node.TargetVnodes == 0 {
 			continue
 		}
 		spread.MaxVnodeRatio = max(spread.MaxVnodeRatio, float64(node.VnodeCount)/node.TargetVnodes)
 		spread.SurplusBytes += max(0, node.BlobBytes-heldBytes[node.ID])
-		if balance.TotalBytes == 0 {
+		if isEmpty {
 			continue
 		}
-		ratio := float64(node.AssignedBytes) / (node.TargetVnodes * meanVnodeBytes)
+		ratio := float64(node.AssignedBytes) / shareBytes
 		if ratio > spread.MaxBytesRatio {
 			spread.MaxBytesRatio, spread.FullestNode = ratio, node.Name
 		}
@@ -46,11 +49,11 @@ func (s *placementSummary) describeSpread(status *statusapi.Status, usage planne
 		}
 	}
 	switch {
-	case balance.TotalBytes == 0 || max(spread.MaxBytesRatio-1, 1-spread.MinBytesRatio) <= planner.MaxDeviation:
+	case isEmpty || max(spread.MaxBytesRatio-1, 1-spread.MinBytesRatio) <= planner.MaxDeviation:
 		spread.Correction = statusapi.CorrectionUnneeded
 	case len(s.plannedCopies)+len(s.runningCopies) > 0:
 		spread.Correction = statusapi.CorrectionMoving
-	case !balance.HasEnoughBlobs:
+	case !balance.HasEnoughBlobs && !groupBalance.HasEnoughBlobs:
 		spread.Correction = statusapi.CorrectionImpossible
 	case slices.ContainsFunc(planner.ListMembers(s.placementMap), cannotStore):
 		spread.Correction = statusapi.CorrectionWaiting

@@ -61,14 +61,17 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 	}
 	status.RefusedNodes, status.DomainLosses = c.detector.listRefusedNodes(), s.assessDataLosses(view.Log, fleet)
 	status.Spread.UsesZones, status.ReplicaChange = s.placementMap.UsesZones(), s.describeReplicaChange()
+	status.Groups = s.groups.counts
 	usage, isEven := view.ReadUsage(), false
 	if s.plan != nil {
 		balance := s.plan.MeasureBalance(s.placementMap, usage)
-		s.describeSpread(status, usage, balance)
+		groupBalance := s.measureGroupBalance()
+		s.describeSpread(status, usage, balance, groupBalance)
 		// The disks are as even as the index only when the former owners have deleted what they may.
 		isDeleting := fleet.hasBacklog && settings.CollectionEnabled && !settings.BackgroundPaused
-		isEven = !balance.HasEnoughBlobs ||
-			(balance.Drift == 0 && status.Spread.Correction != statusapi.CorrectionWaiting && !isDeleting)
+		hasDrift := balance.Drift > 0 || groupBalance.Drift > 0
+		isEven = (!balance.HasEnoughBlobs && !groupBalance.HasEnoughBlobs) ||
+			(!hasDrift && status.Spread.Correction != statusapi.CorrectionWaiting && !isDeleting)
 	}
 	status.Movement = c.describeMovement(c.classifyMovement(fleet, settings, usage, isEven), fleet, usage)
 	status.LogNodes = c.describeLogNodes(view, fleet)
@@ -123,6 +126,9 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 		(report.NeedsErasure || !described.IsUsageKnown)
 	if c.summary.plan != nil {
 		described.TargetVnodes = c.summary.plan.GetTarget(node.ID)
+	}
+	if c.summary.groups.plan != nil {
+		described.TargetVnodes += c.summary.groups.plan.GetTarget(node.ID)
 	}
 	return described
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -80,8 +81,27 @@ func assessStop(view View, fleet fleetReport, ids, silentIDs []model.NodeID) *st
 		assessment.Reason = fmt.Sprintf("only %d other data nodes can store blobs, and a write needs %d",
 			writableCount, replicaCount)
 	default:
-		assessment.Reason = explainLogOutage(view, fleet, absentIDs)
+		assessment.Reason = cmp.Or(explainGroupOutage(placementMap, ids, silentIDs),
+			explainLogOutage(view, fleet, absentIDs))
 	}
 	assessment.IsSafe = assessment.Reason == ""
 	return assessment
+}
+
+// explainGroupOutage returns why the stripes do not allow the nodes in ids to be stopped, or "". The nodes in silentIDs
+// count as down.
+func explainGroupOutage(placementMap *ring.Map, ids, silentIDs []model.NodeID) string {
+	absentIDs := slices.Concat(ids, silentIDs)
+	for group := range placementMap.Groups() {
+		if !slices.ContainsFunc(group.ListHolders(), func(id model.NodeID) bool { return slices.Contains(ids, id) }) {
+			continue
+		}
+		if placementMap.MeasureGroupRedundancy(group, silentIDs...).SpareCount < int(group.Code.ParityCount) {
+			return "some of their stripes lack a verified fragment"
+		}
+		if placementMap.MeasureGroupRedundancy(group, absentIDs...).SpareCount < 0 {
+			return "they hold too many fragments of some stripes; stop fewer nodes at a time"
+		}
+	}
+	return ""
 }

@@ -25,11 +25,14 @@ func Summarize(status *statusapi.Status) {
 	status.FailuresTolerated = statusapi.FailuresTolerated{
 		DataNodes: max(0, minCopyCount-1), MetaNodes: max(0, countSpareVoters(liveVoterCount, voterCount)),
 	}
+	if status.Groups != nil {
+		status.FailuresTolerated.DataNodes = min(status.FailuresTolerated.DataNodes, status.Groups.ToleratedNodes)
+	}
 	switch {
-	case minCopyCount == 0 || status.Partitions.Writable == 0 || lacksLogQuorum(status):
+	case minCopyCount == 0 || status.Partitions.Writable == 0 || lacksLogQuorum(status), status.Groups.IsUnavailable():
 		status.Safety = statusapi.SafetyUnavailable
 	case minCopyCount < status.ReplicaCount || status.Partitions.UnderSpread > 0 || !isGroupWhole,
-		status.HasRecoveryGap, status.LogNodes.IsDegraded():
+		status.HasRecoveryGap, status.LogNodes.IsDegraded(), status.Groups.IsDegraded():
 		status.Safety = statusapi.SafetyDegraded
 	case slices.ContainsFunc(status.DataNodes, isUnreportedHolder):
 		status.Safety = statusapi.SafetyUnknown
@@ -74,6 +77,11 @@ func assessClientService(status *statusapi.Status) statusapi.ClientService {
 		service.Reads = statusapi.Service{
 			State:  statusapi.ServicePartial,
 			Reason: fmt.Sprintf("objects in %d of %d partitions may be unreadable", count, partitions.Total),
+		}
+	}
+	if status.Groups.IsUnavailable() && service.Reads.State == statusapi.ServiceWorking {
+		service.Reads = statusapi.Service{
+			State: statusapi.ServicePartial, Reason: "some erasure-coded objects may be unreadable",
 		}
 	}
 	switch {

@@ -128,7 +128,8 @@ func (n *node) assessStop(
 func (n *leaderTerm) GetView() controller.View {
 	return controller.View{
 		State: n.commits.DescribeState(n.index.GetState()), Map: n.index.GetMap(), Settings: n.index.GetSettings(),
-		ReadUsage: n.index.ListObjectDigests, ClockOffset: n.readLatestOffset(),
+		ReadUsage: n.index.ListObjectDigests, ReadGroupUsage: n.index.ListGroupDigests,
+		ClockOffset: n.readLatestOffset(),
 	}
 }
 

@@ -1,0 +1,49 @@
+package controller
+
+import (
+	"slices"
+
+	"photostore/internal/cluster/ring"
+)
+
+// selectSlotClaims is selectClaims for a slot.
+//
+// A plan's moves are safe in any order, but a later plan does not know where the fragments of an unfinished move lie.
+// So a group has one retirement or rebalancing at a time. A repair waits for nothing, and goes to another node if the
+// planned one cannot store blobs.
+func (d *dispatcher) selectSlotClaims(pending pendingMove) []ring.Claim {
+	slot := pending.partition
+	id, position := slot.ID.LocateSlot()
+	group, plannedIDs := d.placementMap.GetGroup(id), d.groups.plan.GetOwners(id)
+	isOtherMove := func(other *ring.Partition) bool { return other != slot && len(other.FormerOwners) > 0 }
+	if pending.kind >= moveRetire && (d.isGroupMoving[id] || slices.ContainsFunc(group.Slots, isOtherMove)) {
+		return nil
+	}
+	// While the owner is briefly down, its successor would have to decode what it can soon copy.
+	if pending.kind == moveRebalance && d.placementMap.GetNode(slot.Owners[0].Node).Health.IsDown {
+		return nil
+	}
+	receiver := d.placementMap.GetNode(plannedIDs[position])
+	isOffPlan := !receiver.CanStore()
+	if isOffPlan {
+		if pending.kind != moveRepair || d.isGroupMoving[id] {
+			return nil
+		}
+		claims := make([]ring.Claim, len(plannedIDs))
+		for other, planned := range plannedIDs {
+			claims[other].Node = planned
+		}
+		holders := group.ListHolders()
+		isHolder := func(node *ring.Node) bool { return slices.Contains(holders, node.ID) }
+		if receiver = d.selector.selectOwner(claims, position, isHolder); receiver == nil {
+			return nil
+		}
+	}
+	claims := []ring.Claim{{Node: receiver.ID}}
+	if !d.reserveWindows(pending, claims) {
+		return nil
+	}
+	d.selector.loads[receiver.ID]++
+	d.isGroupMoving[id], d.isOffPlan = true, d.isOffPlan || isOffPlan
+	return claims
+}
