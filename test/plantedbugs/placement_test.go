@@ -1,7 +1,11 @@
 package plantedbugs
 
+// checkReplicaChanges ends at the first failure, so its many seeds take no time while the bug is found.
 func checkReplicaChanges(failure string) check {
-	return check{[]string{"./test/simulation", "-run", "^TestReplicaChanges$", "-stop-at", failure}, failure}
+	return check{
+		[]string{"./test/simulation", "-run", "^TestReplicaChanges$", "-replica-seeds", "400", "-stop-at", failure},
+		failure,
+	}
 }
 
 var placementBugs = []bug{

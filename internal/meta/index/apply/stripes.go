@@ -20,8 +20,8 @@ import (
 // A stripe with more than maxPaddingFraction leaves its members in the queue, so that better ones can replace it.
 const maxPaddingFraction = 0.1
 
-// queueBlobs asks for a stripe for each blob that has replicas, and for another stripe for each that is in one. It skips
-// the blobs that are too small, or are not in the index.
+// queueBlobs asks for a stripe for each blob that has replicas, and for another stripe for each that is in one.
+// It skips the blobs that are too small, or are not in the index.
 func (t *Transaction) queueBlobs(blobs []model.BlobRef) error {
 	if len(blobs) > rows.BlobsPerPurge {
 		return model.Errorf(model.CodeInvalidArgument, "the command queues %d blobs, expected at most %d",

@@ -35,8 +35,8 @@ func encodeGroupPrefix(group model.GroupID) []byte {
 	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 1+blobIDSize), byte(TableStripe)), uint32(group))
 }
 
-// EncodeStripeKey returns the key in TableStripe of a stripe or of one of its fragments. The stripes of a group have the
-// order of their fragments in each slot.
+// EncodeStripeKey returns the key in TableStripe of a stripe or of one of its fragments. The stripes of a group have
+// the order of their fragments in each slot.
 func EncodeStripeKey(id model.BlobID) []byte {
 	return append(binary.BigEndian.AppendUint32(encodeGroupPrefix(id.GetGroup()), uint32(id.GetGeneration())), id[8:]...)
 }
