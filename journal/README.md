@@ -15,6 +15,7 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [Log nodes](log-nodes.md) | The controller chooses and replaces them. | - | `meta/lognodes` |
 | [Segments and checkpoints](segments-and-checkpoints.md) | They are sealed blobs in index tables of their own. | - | `meta/logchain` |
 | [The exact restore](exact-restore.md) | It replays the log, and salvage only exports. This supersedes the copy back. | - | `meta/restore` |
+| [The end of the log](end-of-the-log.md) | A restore is exact only on evidence from the data nodes. The entry proves what cannot be detected. | - | `meta/restore` |
 | [The forward restore](forward-restore.md) | `--until` compares two indexes and commits the differences. | - | `ops/rewind` |
 | [Cluster time](cluster-time.md) | The leader dates each entry. | - | `meta/clustertime` |
 | [Change records](change-records.md) | One function changes every version. Only buckets that need the record pay for it. | The full record costs 15% of the apply path. | `meta/index/apply/mutation.go` |
@@ -22,6 +23,14 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [nginx on reused connections](nginx-keepalive.md) | Select a gateway, then upload and confirm on one connection. | With TLS, 4,200 PUTs/s against 200. | `gateway/proxy` |
 | [Failure domains](failure-domains.md) | One path of zone, rack, host and node. | - | `cluster/ring/domain.go` |
 | [Zone-local reads](zone-local-reads.md) | Reads prefer the local zone, and each blob stays in one flash cache. | 0.1% of read bytes cross zones, or 14% with flash. | `gateway/dataclient` |
+| [Zone failover](zone-failover.md) | A gateway's pings and the leader's heartbeats detect a lost domain as a whole. Standby partitions were rejected. | At 30 nodes, the slowest PUT takes 0.45 s instead of 2.9 s. | `gateway/dataclient` |
+| [A slow leader](slow-leader.md) | A leader that is lastingly slower than a majority hands over. | With syncs of 200 ms, the PUT p99 falls from 0.5 s to under 25 ms. | `meta/consensus/replica` |
+| [A reconnect storm](reconnect-storm.md) | Handshakes are bounded, and abandoned ones are skipped. | - | `cluster/rpc` |
+| [Fair shares](fair-shares.md) | Each access key has a window of cost that follows the latency of the lighter keys. | Beside 16 clients of DeleteObjects, another key's PUT p99 falls from 350-827 to 123-138 ms. | `gateway/admission` |
+| [The replica count](replica-count.md) | N stays the guaranteed count, and partitions gain and lose owners by ordinary moves. | - | `cluster/ring` |
+| [Erasure coding](erasure-coding.md) | Stripes of whole blobs, in which each slot is a partition. Only the ring and the index's rules are built. | - | `cluster/stripecode` |
+| [The upload log](upload-log.md) | A replica is acknowledged from the SSD, and reaches the hard disk in large writes that yield to reads. | The median PUT falls from about 190 ms to under 20 ms. | `data/blobstore` |
+| [Secrets at run time](secret-reload.md) | Processes follow the secret file, and a read-only credential is a second certificate of the same secret. | - | `cluster/rpc` |
 | [Keys at a foreign store](mirror-foreign-keys.md) | The mirror tests a store before it trusts it with a form of key. | - | `ops/mirror` |
 | [Simulating the recovery log](simulated-recovery.md) | The simulation runs the production core, and a restore is an ordinary fault. | - | `test/simulation` |
 | [Restores as faults](restores-as-faults.md) | Real processes lose their metadata disks and unsynced writes under load. | - | `test/faults` |
