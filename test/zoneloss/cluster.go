@@ -128,8 +128,8 @@ func (c *cluster) startNodes(nodes []*node) error {
 		if started.isDataNode {
 			command.Env = append(command.Env, "GOMAXPROCS=1")
 		}
-		if started.isDataNode && c.DataNodeCPUs != "" {
-			command.Args = append([]string{"taskset", "-c", c.DataNodeCPUs}, command.Args...)
+		if started.isDataNode && len(c.DataNodeCPUs) > 0 {
+			command.Args = append([]string{"taskset", "-c", c.DataNodeCPUs[started.zone.number-1]}, command.Args...)
 			command.Path, command.Err = exec.LookPath("taskset")
 		}
 		err = started.zone.runInNamespace(command.Start)

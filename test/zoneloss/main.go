@@ -38,7 +38,7 @@ type options struct {
 	Outage          time.Duration `default:"10s" help:"Time for which the zone is absent."`
 	Recovery        time.Duration `default:"20s" help:"Time for which the load continues after that."`
 	RepairDelay     time.Duration `default:"10m" help:"The cluster's repair delay."`
-	DataNodeCPUs    string        `name:"data-node-cpus" help:"CPU list of the data nodes, so that they do not delay the other roles. Start this program on the other CPUs."`
+	DataNodeCPUs    []string      `name:"data-node-cpus" sep:":" help:"CPU lists for the data nodes of each zone, such as 8-15:16-23:24-31. Start this program on the other CPUs."`
 	StartInterval   time.Duration `default:"5ms" help:"Delay between the starts of two processes."`
 }
 
@@ -50,6 +50,9 @@ func main() {
 }
 
 func runFaults(parsed options) error {
+	if count := len(parsed.DataNodeCPUs); count != 0 && count != zoneCount {
+		return fmt.Errorf("--data-node-cpus has %d lists; expected %d", count, zoneCount)
+	}
 	if err := os.Mkdir(parsed.Directory, 0o700); err != nil {
 		return err
 	}

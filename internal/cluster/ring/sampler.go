@@ -12,6 +12,9 @@ const MaxWriteWeight = 2.0
 // weightScale is the integer weight of a partition whose owners all have the weight 1.
 const weightScale = 1 << 12
 
+// maxSubstituteFactor keeps a few leftover substitutes from taking the writes of an unrelated failure.
+const maxSubstituteFactor = 16
+
 // WriteWeights is indexed by node ID. A new blob goes to a partition with a probability in proportion
 // to the product of its owners' weights. The leader computes them, and only the spread depends on them.
 type WriteWeights []float32
@@ -33,15 +36,19 @@ type PartitionSampler struct {
 	cumulativeWeights []int
 }
 
-// NewPartitionSampler scans the whole map. Without weights, the sampler draws uniformly.
+// NewPartitionSampler scans the whole map. Without weights and substitutes, the sampler draws uniformly.
 func (m *Map) NewPartitionSampler(weights WriteWeights) *PartitionSampler {
 	partitions := m.ListWritablePartitions()
-	if len(weights) == 0 {
+	substituteFactor := m.computeSubstituteFactor(partitions)
+	if len(weights) == 0 && substituteFactor == 1 {
 		return &PartitionSampler{placementMap: m, partitions: partitions}
 	}
 	cumulativeWeights, total := make([]int, len(partitions)), 0
 	for index, id := range partitions {
 		weight := float64(weightScale)
+		if m.GetPartition(id).hasSubstitute() {
+			weight *= substituteFactor
+		}
 		for _, owner := range m.GetPartition(id).Owners {
 			weight *= weights.GetWeight(owner.Node)
 		}
@@ -53,14 +60,33 @@ func (m *Map) NewPartitionSampler(weights WriteWeights) *PartitionSampler {
 	}
 }
 
+// computeSubstituteFactor returns the weight with which the partitions that have a substitute take the writes of those
+// that are not listed. Each other partition then keeps its usual share. With equal weights, the first node of a
+// returning zone would get 16 times its usual writes.
+func (m *Map) computeSubstituteFactor(listed []model.PartitionID) float64 {
+	unlistedCount, substitutedCount := m.GetPartitionCount()-len(listed), 0
+	for _, id := range listed {
+		if unlistedCount > 0 && m.GetPartition(id).hasSubstitute() {
+			substitutedCount++
+		}
+	}
+	if substitutedCount == 0 || substitutedCount == len(listed) {
+		return 1
+	}
+	return min(1+float64(unlistedCount)/float64(substitutedCount), maxSubstituteFactor)
+}
+
+func (p *Partition) hasSubstitute() bool {
+	return slices.ContainsFunc(p.Owners, func(owner Owner) bool { return owner.SubstituteFor != 0 })
+}
+
 // Follow returns the sampler for next, with the same weights. It scans the map only if owners or their ranks may differ,
 // and not for the thousands of confirmations that follow the return of a zone.
 func (s *PartitionSampler) Follow(next *Map) *PartitionSampler {
 	previous := s.placementMap
 	hasSameRank := func(a, b *Node) bool { return a == b || (a.Health == b.Health && a.State == b.State) }
-	hasSameOwners := func(a, b *Partition) bool {
-		return a == b || slices.EqualFunc(a.Owners, b.Owners, func(a, b Owner) bool { return a.Node == b.Node })
-	}
+	isSameOwner := func(a, b Owner) bool { return a.Node == b.Node && a.SubstituteFor == b.SubstituteFor }
+	hasSameOwners := func(a, b *Partition) bool { return a == b || slices.EqualFunc(a.Owners, b.Owners, isSameOwner) }
 	isEqual := func(a, b *chunk) bool { return a == b || slices.EqualFunc(a.partitions, b.partitions, hasSameOwners) }
 	if !slices.EqualFunc(previous.nodes, next.nodes, hasSameRank) ||
 		!slices.EqualFunc(previous.chunks, next.chunks, isEqual) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/ring/ringtest"
 )
@@ -42,4 +43,27 @@ func TestFollowedSamplerSeesChangesOfHealthAndOwners(t *testing.T) {
 	confirmations := []ring.Confirmation{{Partition: 0, Epoch: sampler.GetMap().GetEpoch()}}
 	drawn := drawFirstAfter(ring.Change{Confirm: &ring.Confirm{Node: 2, Incarnation: 1, Partitions: confirmations}})
 	require.EqualValues(t, 1, drawn.Owners[0].Confirmed)
+}
+
+func TestFirstNodeOfAReturningZoneGetsItsUsualShare(t *testing.T) {
+	// Partition p has the single owner p+1. Node 9 substitutes in partition 0, and of the others only node 2 is up.
+	placementMap := ringtest.NewMap(t, 8, 1, ringtest.NewRegistrations(1, 9))
+	var down []ring.HealthChange
+	for partition := range model.PartitionID(8) {
+		owner := model.NodeID(partition + 1)
+		placementMap = ringtest.ApplyMovesToEmpty(t, placementMap, ringtest.NewMove(placementMap, partition, owner))
+		if owner != 2 {
+			down = append(down, ring.HealthChange{Node: owner, Incarnation: 1, Health: ring.Health{IsDown: true}})
+		}
+	}
+	substitution := ringtest.NewMove(placementMap, 0, 9)
+	substitution.Owners[0].SubstituteFor = 1
+	placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{Health: down})
+	placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{Moves: []ring.Move{substitution}})
+	sampler := placementMap.NewPartitionSampler(nil)
+	var drawCounts [2]int
+	for index := range 80 {
+		drawCounts[sampler.Draw(func(count int) int { return count * index / 80 }).ID]++
+	}
+	require.Equal(t, [2]int{70, 10}, drawCounts)
 }
