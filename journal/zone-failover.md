@@ -1,0 +1,74 @@
+# Surviving a zone in a time that ignores the fleet
+
+## Problem
+
+With three zones, every partition has an owner in the one that fails. Each PUT waited for six heartbeat intervals, which grow with the
+fleet, then for a plan, and then for substitutes. With the leader in the zone, that took 2.9 s at 30 nodes. At 930 nodes the slowest PUT took 8 s even
+though the leader survived, and 3,000 nodes would have needed about 20 s. Meanwhile each waiting PUT retried every 25 ms.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| Empty standby partitions, with owners outside each zone | A blob's ID fixes its partition, so an existing cluster has no empty one, and each outage would use a set up. The gain is small too: the commit waits for the election anyway |
+| Standby owners beside the usual ones, activated by the commit | It changes I1, and the first write to each partition would be an epoch of the map |
+| One compact command for a whole domain | The size of the commands was not the cost: 4,096 moves commit in 25 ms. It would have made the choice of substitutes a replicated rule |
+| The leader pings a zone that gateways suspect | The pings begin only after the election, and add their timeout to it |
+| Heartbeats alone, counted by zone | A new leader has none, and data nodes take 0.5 s or more to find it |
+| **A gateway's pings and the leader's heartbeats must agree (chosen)** | |
+
+Two facts made the last option enough. The leader gets up to 1,000 heartbeats a second, so a zone's rate does not fall as the fleet grows. And the gateway
+gathers its evidence during the election, so a new leader that has heard nothing of the zone can act at once. The verdict is an ordinary change of health.
+No stored format, invariant or rule of the status had to change, and racks and hosts gain as zones do.
+
+A wrong verdict must be rare on a machine that is slow as a whole. The gateway therefore counts rounds in which another zone has answered, and not time,
+and the leader requires heartbeats from other zones.
+
+## Where the time went
+
+Traces of single runs with 90 and 300 nodes, in ms.
+
+| Step | First version | Now |
+|---|--:|--:|
+| Election | 220–260, or 550–600 for 30 s after the leader had been late | 220–460 |
+| Until the new leader has the report and proposes | 10–45 | 10–15 |
+| Commit of the health | 105–120 | 7–9 |
+| Choice and commit of the substitutes | 35–40 | 13–20 |
+| Gateways have the map | 25–60 | 7–35 |
+
+We first suspected the gateways' hedge of map fetches. The 100 ms were the leader's own metadata client, which searched for the leader. It is now told.
+
+The former choice of substitutes compared every candidate for every partition, and took the partitions in the order of their IDs. The number of a node's writable
+vnodes was then left to chance. Now 32 random candidates compete, and a partition is passed over while an owner has its share. In the unit test,
+each of 200 nodes is within 3 of the mean of 15.
+
+## The return is the harder half
+
+The first run with 3,000 nodes passed the outage, collapsed at the return, and stayed so for three minutes with 28 of 32 cores busy. Counting the dials at 300 nodes
+showed TLS handshakes from three sources:
+
+- Every late node started a search for a relay, which costs up to 19 handshakes, and those made other nodes late. A process now runs 8 searches at once,
+  and a gateway none for the nodes of a suspect zone.
+- Every data node checked its route to the lost leader before it asked for the new one.
+- All substitutes were returned in one change, so 1,000 nodes connected to their sources together. Now 80 nodes a second do.
+
+These changes were measured only together, and with the queue for handshakes. The collapse did not recur. At 300 nodes on 4 cores, the pacing and the bound on searches
+lowered the worst second of a return from a GET p99 of 203 ms and a PUT p99 of 524 ms to 62 and 128, in one run each.
+
+Two more changes follow from arithmetic, and were not measured alone. A gateway no longer scans the map for each confirmation. And substitutes now take the share of the
+unwritable partitions: with a uniform draw, the first node to return got 16 times its usual writes.
+
+A node that starts or resumes still announces itself to all five members before its first heartbeat is answered. That is more than half of its handshakes. A restore's
+timeouts depend on those announcements, so they were left as they are.
+
+## A slow zone
+
+Substitutes for slow nodes would be a few lines. But a disk without writes stops counting as slow after 10 s, so the zone would be dropped and restored in a cycle, and a busy
+hour could cost every new object a zone. The status now says that uploads wait, and the operator decides.
+
+## Emulation
+
+The test machine's kernel has no netem, so `test/zoneloss` carries the packets between three network namespaces through TUN devices. Each data node has about 7 millicores there,
+and the disks are in memory. The runs therefore show the cost of the protocol, and overstate that of handshakes. They say nothing about hard disks.
