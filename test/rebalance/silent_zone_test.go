@@ -20,7 +20,8 @@ func TestFrozenZoneWithTwoOfFiveMembersFailsNoRequestAndHeals(t *testing.T) {
 	bucket := cluster.OpenBucket("photos", "gateway-2")
 	objects := bucket.PutRandomObjects("before/", 100, 2000)
 	cluster.Run("member", "transfer", "meta-1")
-	load := cluster.StartLoad(harness.LoadOptions{Endpoints: []string{"http://" + cluster.GetNode("gateway-2").Address}})
+	endpoint := "http://" + cluster.GetNode("gateway-2").Address
+	load := cluster.StartLoad(harness.LoadOptions{Endpoints: []string{endpoint}})
 	load.WaitForRequests(100)
 
 	frozenNames := []string{"data-1", "data-4", "meta-1", "meta-4", "gateway-1"}

@@ -71,7 +71,8 @@ func (s *simulation) reportSilentRack() {
 			return
 		}
 		current.controller.ReportSilentDomain(view, node.ID)
-		if change := current.controller.StepFailures(m.readMonotonicClock().Add(current.clockOffset), view); change != nil {
+		now := m.readMonotonicClock().Add(current.clockOffset)
+		if change := current.controller.StepFailures(now, view); change != nil {
 			// A change that fails is planned again.
 			_, _ = current.client.Commit(context.Background(), indexcmd.Command{MapChange: change})
 		}

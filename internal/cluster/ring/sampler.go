@@ -80,7 +80,7 @@ func (p *Partition) hasSubstitute() bool {
 	return slices.ContainsFunc(p.Owners, func(owner Owner) bool { return owner.SubstituteFor != 0 })
 }
 
-// Follow returns the sampler for next, with the same weights. It scans the map only if owners or their ranks may differ,
+// Follow returns the sampler for next, with the same weights. It scans the map only if owners or ranks may differ,
 // and not for the thousands of confirmations that follow the return of a zone.
 func (s *PartitionSampler) Follow(next *Map) *PartitionSampler {
 	previous := s.placementMap
