@@ -119,7 +119,8 @@ func (d *destager) waitForBacklog(ctx context.Context) {
 	defer d.beginUrgency()()
 	for ctx.Err() == nil {
 		d.mutex.Lock()
-		isDone := d.activeCount == 0 && !slices.ContainsFunc(d.pending, func(r loggedRecord) bool { return r.cause == nil })
+		isDone := d.activeCount == 0 &&
+			!slices.ContainsFunc(d.pending, func(r loggedRecord) bool { return r.cause == nil })
 		if isDone {
 			d.failed, d.pending = append(d.failed, d.pending...), nil
 			d.retryAt = time.Now().Add(time.Hour)
@@ -199,8 +200,8 @@ func (d *destager) destageNextRun(ctx context.Context) time.Duration {
 		var blob Blob
 		isValid := false
 		if err == nil {
-			blob, isValid = segment.DecodeRecord(content.Bytes[int64(record.Offset)-extent.Start:][:record.GetRecordSize()],
-				d.store.getAddress(record.Entry))
+			encoded := content.Bytes[int64(record.Offset)-extent.Start:][:record.GetRecordSize()]
+			blob, isValid = segment.DecodeRecord(encoded, d.store.getAddress(record.Entry))
 		}
 		if isValid && blob.Ref == record.GetRef() {
 			d.queueCopy(ctx, record, blob, content.Retain())

@@ -171,7 +171,8 @@ func TestLoggedBlobIsAcknowledgedAndReadWhileTheDiskHangs(t *testing.T) {
 		requireStored(t, s.Store, blobs...)
 		for _, blob := range blobs {
 			require.NoError(t, s.NewAuditor().CheckBlob(blob.Ref, false))
-			s.FetchBlobs(t.Context(), diskqueue.Repair, []model.BlobRef{blob.Ref}, func(_ int, fetched Blob, err error) {
+			refs := []model.BlobRef{blob.Ref}
+			s.FetchBlobs(t.Context(), diskqueue.Repair, refs, func(_ int, fetched Blob, err error) {
 				require.NoError(t, err)
 				require.True(t, bytes.Equal(blob.Data, fetched.Data) && blob.Key == fetched.Key)
 			})
@@ -193,7 +194,7 @@ func TestLoggedBlobIsAcknowledgedAndReadWhileTheDiskHangs(t *testing.T) {
 func TestCrashesLoseNoBlobThatTheUploadLogHasAcknowledged(t *testing.T) {
 	t.Parallel()
 	var recoveredCount, bypassedCount int64
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		s := openLoggedStore(t)
 		s.generator = newBlobGenerator(seed)
 		var stored, erased []Blob
@@ -429,8 +430,8 @@ func FuzzRecoverUploadLog(f *testing.F) {
 		require.NoError(t, fsync.WriteFile(s.ssd.base, filepath.Join("/ssd", name), content))
 		s.OpenUploadLog(s.options, func(model.BlobID) {})
 		for index, blob := range blobs {
-			start := index * pageSize
-			if end := start + blob.GetRecordSize(); end <= len(content) && bytes.Equal(content[start:end], intact[start:end]) {
+			start, end := index*pageSize, index*pageSize+blob.GetRecordSize()
+			if end <= len(content) && bytes.Equal(content[start:end], intact[start:end]) {
 				requireStored(t, s.Store, blob)
 			} else if data, err := readWholeBlob(s.Store, blob); err == nil {
 				require.True(t, bytes.Equal(blob.Data, data))

@@ -65,7 +65,8 @@ func TestReleasedRecordsAreErasedWithoutARequest(t *testing.T) {
 	require.Eventually(t, func() bool { return !containsText(log, "released photo") }, time.Minute, time.Millisecond)
 	content, err := log.ReadExtent(kept.Segment, kept.GetExtent())
 	require.NoError(t, err)
-	_, isValid := segment.DecodeRecord(content.Bytes, segment.Address{Disk: 5, Segment: kept.Segment, Offset: kept.Offset})
+	address := segment.Address{Disk: 5, Segment: kept.Segment, Offset: kept.Offset}
+	_, isValid := segment.DecodeRecord(content.Bytes, address)
 	require.True(t, isValid)
 
 	log.ReleaseRecord(kept)

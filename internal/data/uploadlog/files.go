@@ -31,7 +31,7 @@ type logFile struct {
 	// releasedAt is the time of the last release, or zero once the released records are erased.
 	createdAt, releasedAt time.Time
 
-	// handleMutex is held for reading during each use of handle, which is nil before the creation and after the removal.
+	// handleMutex is held during each read. handle is nil before the file's creation and after its removal.
 	handleMutex sync.RWMutex
 	handle      vfs.File
 	medium      *uncached.Reader
