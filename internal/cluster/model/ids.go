@@ -131,6 +131,9 @@ type BlobRef struct {
 // ComputeCRC returns the CRC-32C of data.
 func ComputeCRC(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
 
+// UpdateCRC returns the CRC-32C of the bytes that have crc, followed by data.
+func UpdateCRC(crc uint32, data []byte) uint32 { return crc32.Update(crc, castagnoliTable, data) }
+
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Digest summarizes a set of blobs. Equal sets have equal digests in any order of insertion.

@@ -234,7 +234,7 @@ func readVerified(file io.ReaderAt, offset int64, content []byte, seed, expected
 	if err := readFull(file, offset, content); err != nil {
 		return err
 	}
-	if segment.UpdateCRC(seed, content) != expected {
+	if model.UpdateCRC(seed, content) != expected {
 		return errChecksumMismatch
 	}
 	return nil

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+
+	"photostore/internal/cluster/model"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 )
 
 // computeDeletionCRC binds a deletion to one record, so that a torn element deletes nothing.
-func computeDeletionCRC(e *Entry) uint32 { return UpdateCRC(e.Offset, e.ID[:]) }
+func computeDeletionCRC(e *Entry) uint32 { return model.UpdateCRC(e.Offset, e.ID[:]) }
 
 // EncodeDeletions returns the elements that delete the given records.
 func EncodeDeletions(deletions []Entry) []byte {

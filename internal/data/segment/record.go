@@ -3,7 +3,6 @@ package segment
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
 
 	"photostore/internal/cluster/model"
 )
@@ -105,21 +104,16 @@ type Header struct {
 	trailerCRC uint32
 }
 
-// UpdateCRC continues the CRC-32C crc over data.
-func UpdateCRC(crc uint32, data []byte) uint32 {
-	return crc32.Update(crc, crc32.MakeTable(crc32.Castagnoli), data)
-}
-
 // ComputeBlockChecksums returns the CRC-32C of data and its block table. Element i of the table is
 // the CRC-32C of blocks 0 to i together, so one pass yields both results, and element i-1 seeds the
 // verification of block i. The last block needs no element: its value is the CRC-32C of data.
 func ComputeBlockChecksums(data []byte) (crc uint32, table []byte) {
 	table = make([]byte, 0, ComputeTableSize(len(data)))
 	for ; len(data) > BlockSize; data = data[BlockSize:] {
-		crc = UpdateCRC(crc, data[:BlockSize])
+		crc = model.UpdateCRC(crc, data[:BlockSize])
 		table = binary.LittleEndian.AppendUint32(table, crc)
 	}
-	return UpdateCRC(crc, data), table
+	return model.UpdateCRC(crc, data), table
 }
 
 // ComputeTableSize returns the size of the block table for dataSize bytes.
@@ -140,7 +134,7 @@ func computeHeaderCRC(header []byte, address Address) uint32 {
 	const oddMultiplier = 0x9e3779b97f4a7c15
 	position := uint64(address.Segment)<<32 | uint64(address.Offset)
 	seed := uint32((position ^ uint64(address.Disk)) * oddMultiplier >> 32)
-	return UpdateCRC(seed+uint32(header[versionOffset]-recordVersion1), header[idOffset:HeaderSize])
+	return model.UpdateCRC(seed+uint32(header[versionOffset]-recordVersion1), header[idOffset:HeaderSize])
 }
 
 // EncodeRecord fills record, whose length must be the result of blob.GetRecordSize. It leaves out the first

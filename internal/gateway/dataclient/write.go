@@ -22,6 +22,8 @@ type Label struct {
 	Bucket, Key string
 	// Descriptor is empty unless the blob is sealed.
 	Descriptor []byte
+	// CRC, unless nil, is that of the blob. It saves a pass over the bytes.
+	CRC *uint32
 }
 
 // blobWrite is the hedge.Plan that runs a WritePlan on the network. An outcome is the winner, or nil
@@ -59,7 +61,12 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 	if err != nil {
 		return StoredBlob{}, err
 	}
-	blob := model.BlobRef{Size: uint32(data.Len()), CRC: model.ComputeCRC(data.Bytes)}
+	blob := model.BlobRef{Size: uint32(data.Len())}
+	if label.CRC != nil {
+		blob.CRC = *label.CRC
+	} else {
+		blob.CRC = model.ComputeCRC(data.Bytes)
+	}
 	write := &blobWrite{
 		ctx:     ctx,
 		client:  c,

@@ -136,8 +136,11 @@ func (c *testCluster) GetState() indexquery.State {
 }
 
 func (c *testCluster) WriteBlob(
-	_ context.Context, _ dataclient.Label, data *buffer.Buffer,
+	_ context.Context, label dataclient.Label, data *buffer.Buffer,
 ) (dataclient.StoredBlob, error) {
+	if crc := model.ComputeCRC(data.Bytes); *label.CRC != crc {
+		return dataclient.StoredBlob{}, model.Errorf(model.CodeBlobCorrupt, "CRC %x, expected %x", *label.CRC, crc)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var entropy [12]byte

@@ -30,9 +30,8 @@ func (s *Store) CompleteUpload(
 	if err := completion.sealer.start(ctx, s, bucket.Name, command.Upload.Target.Key); err != nil {
 		return indexcmd.CommandResult{}, err
 	}
-	data := allocateBlob(0)
-	defer data.Release()
-	blob := completion.sealer.prepareBlob(data, &summary)
+	blob := completion.sealer.sealContent(nil, &summary)
+	defer blob.releaseBuffer()
 	buildCommand := func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
 		attempt := command
 		attempt.Object.Blobs, attempt.Object.Seals = []model.BlobRef{stored.Ref}, completion.sealer.seals

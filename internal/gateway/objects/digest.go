@@ -6,16 +6,16 @@ import (
 	"crypto/sha256"
 	"hash"
 	"hash/crc32"
-	"sync"
 
 	"github.com/minio/crc64nvme"
 
+	"photostore/internal/base/md5lanes"
 	"photostore/internal/cluster/model"
 )
 
-// hashSliceSize is the unit in which bytes pass to the MD5 goroutine. A smaller body is hashed
-// inline, because starting a goroutine would cost more than it overlaps.
-const hashSliceSize = 128 << 10
+// minBackgroundSize is the smallest payload whose MD5 is computed in the background. For a smaller one, waking
+// a goroutine would cost more than it overlaps.
+const minBackgroundSize = 128 << 10
 
 // PayloadHashes describe a complete payload.
 type PayloadHashes struct {
@@ -42,71 +42,53 @@ func NewChecksumHash(algorithm model.ChecksumAlgorithm) hash.Hash {
 	return nil
 }
 
-// digester hashes a payload once. MD5 is the slowest step of an upload, so it runs on its own
-// goroutine while later bytes arrive.
+// digester hashes a payload once. MD5 is the slowest step of an upload, so it runs in the background while later
+// bytes arrive and earlier ones are sealed.
 type digester struct {
 	algorithm model.ChecksumAlgorithm
-	// knownMD5, unless nil, is the result, and md5 stays unused.
+	checksum  hash.Hash
+	size      int64
+	// Exactly one of these is set. knownMD5 is the result.
 	knownMD5      *[md5.Size]byte
-	md5, checksum hash.Hash
-	size          int64
-	// slices is nil until the MD5 goroutine has started.
-	slices chan hashSlice
-	worker sync.WaitGroup
+	inlineMD5     hash.Hash
+	backgroundMD5 *md5lanes.Stream
 }
 
-type hashSlice struct {
-	data    []byte
-	pending *sync.WaitGroup
+// newDigester returns the digester of payload, which has at most sizeLimit bytes.
+func newDigester(hasher *md5lanes.Hasher, payload *Payload, sizeLimit int64) *digester {
+	d := &digester{algorithm: payload.ChecksumAlgorithm, checksum: NewChecksumHash(payload.ChecksumAlgorithm)}
+	switch {
+	case payload.KnownMD5 != nil:
+		d.knownMD5 = payload.KnownMD5
+	case sizeLimit < minBackgroundSize:
+		d.inlineMD5 = md5.New()
+	default:
+		d.backgroundMD5 = hasher.NewStream()
+	}
+	return d
 }
 
-func newDigester(algorithm model.ChecksumAlgorithm, knownMD5 *[md5.Size]byte) *digester {
-	return &digester{algorithm: algorithm, knownMD5: knownMD5, md5: md5.New(), checksum: NewChecksumHash(algorithm)}
-}
-
-// addBytes hashes data, which must stay valid until pending.Wait returns.
-func (d *digester) addBytes(data []byte, pending *sync.WaitGroup) {
+// addBytes hashes data. If backgroundMD5 is set, data must not change until that stream has hashed it.
+func (d *digester) addBytes(data []byte) {
 	d.size += int64(len(data))
-	if d.knownMD5 == nil {
-		d.addToMD5(data, pending)
+	if d.backgroundMD5 != nil {
+		d.backgroundMD5.AddSlice(data)
+	} else if d.inlineMD5 != nil {
+		d.inlineMD5.Write(data)
 	}
 	if d.checksum != nil {
 		d.checksum.Write(data)
 	}
 }
 
-func (d *digester) addToMD5(data []byte, pending *sync.WaitGroup) {
-	if d.slices == nil && len(data) >= hashSliceSize {
-		slices := make(chan hashSlice, model.MaxContentSize/hashSliceSize)
-		d.slices = slices
-		d.worker.Go(func() {
-			for slice := range slices {
-				d.md5.Write(slice.data)
-				slice.pending.Done()
-			}
-		})
-	}
-	if d.slices == nil {
-		d.md5.Write(data)
-	} else {
-		pending.Add(1)
-		d.slices <- hashSlice{data, pending}
-	}
-}
-
-// stopWorker waits until every slice has been hashed. It may be called repeatedly.
-func (d *digester) stopWorker() {
-	if d.slices != nil {
-		close(d.slices)
-		d.worker.Wait()
-		d.slices = nil
-	}
-}
-
 func (d *digester) computeHashes() PayloadHashes {
-	d.stopWorker()
-	hashes := PayloadHashes{Size: d.size, MD5: [md5.Size]byte(d.md5.Sum(nil))}
-	if d.knownMD5 != nil {
+	hashes := PayloadHashes{Size: d.size}
+	switch {
+	case d.backgroundMD5 != nil:
+		hashes.MD5 = d.backgroundMD5.ComputeSum()
+	case d.inlineMD5 != nil:
+		hashes.MD5 = [md5.Size]byte(d.inlineMD5.Sum(nil))
+	default:
 		hashes.MD5 = *d.knownMD5
 	}
 	if d.checksum != nil {

@@ -18,10 +18,9 @@ func (s *Store) WriteRecoveryBlob(
 	if err := upload.sealer.start(ctx, s, recoverylog.BlobBucket, "log"); err != nil {
 		return command, err
 	}
-	data := allocateBlob(len(content))
-	defer data.Release()
-	copy(data.Bytes, content)
-	_, err := upload.writeAndCommit(ctx, upload.sealer.prepareBlob(data, nil),
+	blob := upload.sealer.sealContent(content, nil)
+	defer blob.releaseBuffer()
+	_, err := upload.writeAndCommit(ctx, blob,
 		func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
 			command.Blob, command.Seal, command.Placement = stored.Ref, upload.sealer.seals[0], &stored.Placement
 			step := &indexcmd.RecoveryLogStep{AddBlob: new(command)}

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/seal"
 	"photostore/internal/gateway/dataclient"
@@ -29,20 +28,6 @@ type sealer struct {
 	seals   model.Seals
 }
 
-// outgoingBlob is a blob that is about to be written.
-type outgoingBlob struct {
-	data   *buffer.Buffer
-	label  dataclient.Label
-	cipher *seal.Cipher
-}
-
-// allocateBlob returns a buffer of contentSize bytes that has room for their tags.
-func allocateBlob(contentSize int) *buffer.Buffer {
-	data := buffer.Get(model.ComputeSealedSize(contentSize))
-	data.Bytes = data.Bytes[:contentSize]
-	return data
-}
-
 func (s *sealer) start(ctx context.Context, store *Store, bucket, key string) (err error) {
 	s.label = dataclient.Label{Bucket: bucket, Key: key}
 	s.common.Transfer = rand.Uint64()
@@ -59,19 +44,31 @@ func (s *sealer) refreshKey(ctx context.Context, keys Keys) (err error) {
 	return err
 }
 
-// prepareBlob adds the next blob to s.seals. data comes from allocateBlob, and is not read yet.
-// summary is nil for every blob but the last.
-func (s *sealer) prepareBlob(data *buffer.Buffer, summary *model.Object) outgoingBlob {
-	blob := outgoingBlob{data: data, label: s.label}
+// drawSeal adds the next blob, whose content is complete, to s.seals.
+func (s *sealer) drawSeal(blob *outgoingBlob) {
+	blob.index, blob.label = len(s.seals), s.label
+	blob.cipher = seal.GenerateCipher(s.dataKey, blob.contentSize)
+	s.seals = append(s.seals, blob.cipher.GetSeal())
+}
+
+// describeBlob follows drawSeal. summary is nil for every blob but the last.
+func (s *sealer) describeBlob(blob *outgoingBlob, summary *model.Object) {
 	descriptor := s.common
 	descriptor.WrittenAt = time.Now().UnixMicro()
-	descriptor.Index, descriptor.Summary = len(s.seals), summary
+	descriptor.Index, descriptor.Summary = blob.index, summary
 	if summary != nil {
 		trimAttributes(summary)
 	}
-	blob.cipher = seal.GenerateCipher(s.dataKey, data.Len())
 	blob.label.Descriptor = blob.cipher.SealDescriptor(&descriptor, s.label.Bucket, s.label.Key)
-	s.seals = append(s.seals, blob.cipher.GetSeal())
+}
+
+// sealContent returns the next blob, ready to be written. The caller releases it.
+func (s *sealer) sealContent(content []byte, summary *model.Object) *outgoingBlob {
+	blob := allocateBlob(len(content))
+	blob.appendContent(content)
+	s.drawSeal(blob)
+	s.describeBlob(blob, summary)
+	blob.sealBlocks()
 	return blob
 }
 
@@ -91,10 +88,6 @@ func trimAttributes(summary *model.Object) {
 	}
 }
 
-func (s *sealer) prepareLastBlob(data *buffer.Buffer, hashes PayloadHashes) outgoingBlob {
-	return s.prepareBlob(data, new(s.buildSummary(hashes)))
-}
-
 // buildSummary returns the payload's manifest without its key, blobs and parts.
 func (s *sealer) buildSummary(hashes PayloadHashes) model.Object {
 	summary := model.Object{Size: hashes.Size, MD5: hashes.MD5, Checksum: hashes.Checksum, Attributes: s.attributes}
@@ -102,11 +95,4 @@ func (s *sealer) buildSummary(hashes PayloadHashes) model.Object {
 		summary.MD5, summary.PartCount, summary.Checksum = s.original.MD5, s.original.PartCount, s.original.Checksum
 	}
 	return summary
-}
-
-// sealInPlace replaces the content, which nothing else may be reading, by the bytes to store.
-func (b outgoingBlob) sealInPlace() {
-	if b.cipher != nil {
-		b.data.Bytes = b.cipher.Seal(b.data.Bytes)
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/base/md5lanes"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
@@ -37,13 +38,14 @@ type Store struct {
 	blobs  Blobs
 	keys   Keys
 	memory *Memory
+	hasher *md5lanes.Hasher
 	// aborts are the commits that free the blobs of failed uploads.
 	aborts sync.WaitGroup
 }
 
 // NewStore returns a store whose transfers hold their blobs within memory.
 func NewStore(index Index, blobs Blobs, keys Keys, memory *Memory) *Store {
-	return &Store{index: index, blobs: blobs, keys: keys, memory: memory}
+	return &Store{index: index, blobs: blobs, keys: keys, memory: memory, hasher: md5lanes.NewHasher()}
 }
 
 // Close waits for the commits that outlive their requests.

@@ -48,7 +48,10 @@ func requireRange(t *testing.T, store *Store, object *model.Object, offset int, 
 
 func TestRoundTripsEverySizeAroundABlobBoundary(t *testing.T) {
 	source := generateBytes(5*model.MaxContentSize + 3)
-	for _, size := range []int{0, 1, hashSliceSize + 1, model.MaxContentSize, model.MaxContentSize + 1, len(source)} {
+	for _, size := range []int{
+		0, 1, model.BlockContentSize, model.BlockContentSize + 1, minBackgroundSize, sealBatchSize, sealBatchSize + 1,
+		model.MaxContentSize, model.MaxContentSize + 1, len(source),
+	} {
 		data := source[:size]
 		expectedChecksum := sha256.Sum256(data)
 		for _, declaredSize := range []int64{int64(size), -1} {

@@ -4,10 +4,8 @@ import (
 	"context"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
-	"photostore/internal/base/buffer"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
@@ -56,17 +54,6 @@ type stageOutcome struct {
 	err  error
 }
 
-// pendingBlob is a blob's buffer, which the digester may still be reading.
-type pendingBlob struct {
-	data    *buffer.Buffer
-	hashing sync.WaitGroup
-}
-
-func (b *pendingBlob) releaseBuffer() {
-	b.hashing.Wait()
-	b.data.Release()
-}
-
 // commandBuilder returns the final command. placement belongs to the last blob, if there is one.
 type commandBuilder func(
 	hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof,
@@ -81,7 +68,7 @@ func (t *transfer) storeAndCommit(
 			return result, err
 		}
 	}
-	t.digester = newDigester(t.payload.ChecksumAlgorithm, t.payload.KnownMD5)
+	t.digester = newDigester(t.store.hasher, &t.payload, t.getSizeLimit())
 	defer t.releaseResources()
 	if err := t.sealer.start(ctx, t.store, t.bucket.Name, t.key); err != nil {
 		return result, err
@@ -92,11 +79,11 @@ func (t *transfer) storeAndCommit(
 		if err != nil {
 			return result, err
 		}
-		blob := &pendingBlob{data: allocateBlob(int(capacity))}
+		blob := allocateBlob(int(capacity))
 		isLast, err := t.receiveBlob(ctx, blob)
 		if err == nil && isLast {
 			defer blob.releaseBuffer()
-			return t.commitLastBlob(ctx, blob.data, buildCommand)
+			return t.commitLastBlob(ctx, blob, buildCommand)
 		}
 		if err == nil {
 			err = t.ensureUpload(ctx)
@@ -125,7 +112,6 @@ func (t *transfer) isCopy() bool {
 }
 
 func (t *transfer) releaseResources() {
-	t.digester.stopWorker()
 	for _, outcome := range t.staging {
 		<-outcome
 	}
@@ -142,25 +128,23 @@ func (t *transfer) getSizeLimit() int64 {
 	return t.payload.MaxSize
 }
 
-// receiveBlob fills blob.data, which is empty only if the payload is. isLast means that the
+// receiveBlob fills blob, which stays empty only if the payload is. isLast means that the
 // payload's reader has returned io.EOF.
-func (t *transfer) receiveBlob(ctx context.Context, blob *pendingBlob) (isLast bool, err error) {
-	data := blob.data.Bytes
-	filledSize, hashedSize := copy(data, t.lookahead), 0
-	for filledSize < len(data) && err == nil {
-		var count int
-		count, err = t.payload.Reader.Read(data[filledSize:min(len(data), filledSize+hashSliceSize)])
-		filledSize += count
-		if filledSize-hashedSize >= hashSliceSize {
-			t.digester.addBytes(data[hashedSize:filledSize], &blob.hashing)
-			hashedSize = filledSize
+func (t *transfer) receiveBlob(ctx context.Context, blob *outgoingBlob) (isLast bool, err error) {
+	blob.hashing, blob.payloadOffset = t.digester.backgroundMD5, t.digester.size
+	blob.appendContent(t.lookahead)
+	for offset := 0; offset < blob.capacity && err == nil; offset += model.BlockContentSize {
+		block := blob.getBlock(offset, blob.capacity)
+		for blob.contentSize < offset+len(block) && err == nil {
+			var count int
+			count, err = t.payload.Reader.Read(block[blob.contentSize-offset:])
+			blob.contentSize += count
+			if err == nil && len(t.staged)+len(t.staging) > 0 {
+				err = t.renewUpload(ctx)
+			}
 		}
-		if err == nil && len(t.staged)+len(t.staging) > 0 {
-			err = t.renewUpload(ctx)
-		}
+		t.digester.addBytes(block[:blob.contentSize-offset])
 	}
-	t.digester.addBytes(data[hashedSize:filledSize], &blob.hashing)
-	blob.data.Bytes = data[:filledSize]
 	if err == nil {
 		t.lookahead = make([]byte, 1)
 		err = readByte(t.payload.Reader, t.lookahead)
@@ -235,14 +219,15 @@ func (t *transfer) abandonInternalUpload(ctx context.Context, cause error) error
 }
 
 // startStaging takes ownership of blob.
-func (t *transfer) startStaging(ctx context.Context, blob *pendingBlob) {
+func (t *transfer) startStaging(ctx context.Context, blob *outgoingBlob) {
 	outcome := make(chan stageOutcome, 1)
 	t.staging, t.renewedGeneration = append(t.staging, outcome), t.store.index.GetState().Generation
-	sealing := t.sealer.prepareBlob(blob.data, nil)
+	t.sealer.drawSeal(blob)
+	t.sealer.describeBlob(blob, nil)
 	go func() {
 		var staged model.BlobRef
-		blob.hashing.Wait()
-		_, err := t.writeAndCommit(ctx, sealing, func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
+		blob.sealBlocks()
+		_, err := t.writeAndCommit(ctx, blob, func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
 			staged = stored.Ref
 			return indexcmd.Command{StageBlob: &indexcmd.StageBlob{
 				Upload: t.getUploadRef(), Blob: stored.Ref, Placement: &stored.Placement,
@@ -262,17 +247,20 @@ func (t *transfer) awaitOldestBlob() error {
 // commitLastBlob verifies the payload before it writes the last blob, whose descriptor tells
 // salvage that the payload is whole.
 func (t *transfer) commitLastBlob(
-	ctx context.Context, data *buffer.Buffer, buildCommand commandBuilder,
+	ctx context.Context, blob *outgoingBlob, buildCommand commandBuilder,
 ) (indexcmd.CommandResult, error) {
+	if err := t.sealer.refreshKey(ctx, t.store.keys); err != nil {
+		return indexcmd.CommandResult{}, err
+	}
+	t.sealer.drawSeal(blob)
+	blob.sealBlocks()
 	hashes := t.digester.computeHashes()
 	if t.payload.Verify != nil {
 		if err := t.payload.Verify(hashes); err != nil {
 			return indexcmd.CommandResult{}, err
 		}
 	}
-	if err := t.sealer.refreshKey(ctx, t.store.keys); err != nil {
-		return indexcmd.CommandResult{}, err
-	}
+	t.sealer.describeBlob(blob, new(t.sealer.buildSummary(hashes)))
 	buildFinalCommand := func(last dataclient.StoredBlob) (indexcmd.Command, error) {
 		for len(t.staging) > 0 {
 			if err := t.awaitOldestBlob(); err != nil {
@@ -287,15 +275,14 @@ func (t *transfer) commitLastBlob(
 		return buildCommand(hashes, append(slices.Clone(t.staged), last.Ref), &last.Placement), nil
 	}
 	// An empty payload has a blob only for its descriptor, without which salvage could not rebuild the object.
-	return t.writeAndCommit(ctx, t.sealer.prepareLastBlob(data, hashes), buildFinalCommand)
+	return t.writeAndCommit(ctx, blob, buildFinalCommand)
 }
 
-// writeAndCommit seals a blob that has been hashed. It writes the blob again under a new ID while
+// writeAndCommit takes a sealed blob that has its descriptor. It writes the blob again under a new ID while
 // the index rejects its placement (invariants I1 and I4).
 func (t *transfer) writeAndCommit(
-	ctx context.Context, blob outgoingBlob, buildCommand func(dataclient.StoredBlob) (indexcmd.Command, error),
+	ctx context.Context, blob *outgoingBlob, buildCommand func(dataclient.StoredBlob) (indexcmd.Command, error),
 ) (indexcmd.CommandResult, error) {
-	blob.sealInPlace()
 	var backoff wait.Backoff
 	for attempt := 1; ; attempt++ {
 		stored, err := t.store.blobs.WriteBlob(ctx, blob.label, blob.data)
