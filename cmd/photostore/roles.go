@@ -50,6 +50,7 @@ func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(node
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	descriptors.ReserveTable()
 	timerslack.RaiseSlack()
+	hugepages.CollapseCode()
 	var node nodeEnvironment
 	node.hostName, err = os.Hostname()
 	if err != nil {
