@@ -9,6 +9,7 @@ import (
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
@@ -135,6 +136,13 @@ func (r *Runner) GetWriteWeights() ring.WriteWeights { return r.controller.GetWr
 // BuildStatus calls Controller.BuildStatus for the present.
 func (r *Runner) BuildStatus() *statusapi.Status {
 	return r.controller.BuildStatus(time.Now(), r.getView())
+}
+
+// SelectWorkingLogNodes returns a predicate for the log nodes that are up, and take frames in the tail file that their
+// set names.
+func (r *Runner) SelectWorkingLogNodes() func(recoverylog.Node) bool {
+	placementMap := r.getView().Map
+	return r.controller.detector.buildFleetReport(placementMap).selectWorkingLogNodes(placementMap, nil)
 }
 
 // GetMovementVnodes calls Controller.GetMovementVnodes for the present.

@@ -35,6 +35,8 @@ type KeeperConfig struct {
 	Blobs  BlobStore
 	// WaitUntilStored returns once the recovery log has the entry at index. The commits of Client do not wait for that.
 	WaitUntilStored func(ctx context.Context, index model.LogIndex) error
+	// GetStoredHeader returns the last frame that this leader has stored, or nil.
+	GetStoredHeader func() *recoverylog.FrameHeader
 	// MaxSegmentAge is the longest time for which an entry stays only in the tail files.
 	MaxSegmentAge time.Duration
 	// ListMembers returns the leader's view of the group.
@@ -54,8 +56,6 @@ type Keeper struct {
 	restartIndex atomic.Uint64
 	// coveredUntil is a cluster time, in milliseconds, before which no entry belongs to a future segment, or zero.
 	coveredUntil atomic.Int64
-	// confirmedFrom is the last recoverylog.Chain.RecoverableFrom whose segment a stored frame is known to name.
-	confirmedFrom atomic.Uint64
 	// lacksEntries is set while an entry after the newest segment is known to be in no tail file.
 	lacksEntries atomic.Bool
 	// lacksBlob is set while a blob of a segment or checkpoint is known to have no copy.
@@ -64,14 +64,19 @@ type Keeper struct {
 
 // NewKeeper requires that every applied entry is stored.
 func NewKeeper(config KeeperConfig) *Keeper {
-	k := &Keeper{
+	return &Keeper{
 		KeeperConfig: config, warnings: rate.Sometimes{Interval: warningInterval},
 		segmentWakeups: make(chan struct{}, 1),
 	}
-	if chain := k.Index.GetRecoveryChain(); !chain.HasGarbage {
-		k.confirmedFrom.Store(chain.RecoverableFrom)
+}
+
+// getNamedEnd returns the last index of the segment that the last stored frame names, or zero. A restore finds no later
+// segment, and reads the entries after that index from the tail files.
+func (k *Keeper) getNamedEnd() uint64 {
+	if header := k.GetStoredHeader(); header != nil {
+		return header.NewestSegment.Last.Index
 	}
-	return k
+	return 0
 }
 
 // Run returns when ctx ends.
@@ -100,7 +105,8 @@ func (k *Keeper) repeatStep(ctx context.Context, kind string, wakeups chan struc
 }
 
 // Assess reports whether a restore would succeed now, and whether the log has lost entries since it last would.
-func (k *Keeper) Assess() (isRecoverable, hasGap bool) {
+// hasTail reports whether a log node is up and still has the tail file that its set names.
+func (k *Keeper) Assess(hasTail func(recoverylog.Node) bool) (isRecoverable, hasGap bool) {
 	chain := k.Index.GetRecoveryChain()
 	logNodes, _ := k.Index.GetLogNodes()
 	// The frames begin only at the entry that names the first log nodes.
@@ -109,20 +115,19 @@ func (k *Keeper) Assess() (isRecoverable, hasGap bool) {
 	if chain.RecoverableFrom == 0 || precedesFrames || k.lacksEntries.Load() || k.lacksBlob.Load() {
 		return false, chain.Linked.ID != 0
 	}
-	isComplete := chain.RecoverableFrom < chain.Newest.Last.Index || chain.RecoverableFrom == k.confirmedFrom.Load()
-	return isComplete && k.isReadable(chain, logNodes), false
+	namedEnd := model.LogIndex(k.getNamedEnd())
+	lacksQuorum := func(change indexcmd.LogNodeChange) bool { return !change.Nodes.IsSealQuorum(hasTail) }
+	return namedEnd >= max(model.LogIndex(chain.RecoverableFrom), logNodes.GetEarliestIndex()) &&
+		!slices.ContainsFunc(logNodes.ListChangesFrom(namedEnd), lacksQuorum) && k.isReadable(), false
 }
 
-// isReadable reports whether the data nodes that are up suffice for a restore.
-func (k *Keeper) isReadable(chain *recoverylog.Chain, logNodes *indexcmd.LogNodes) bool {
+// isReadable reports whether the data nodes that are up suffice for a restore, apart from their tail files.
+func (k *Keeper) isReadable() bool {
 	placementMap, upDisks := k.Index.GetMap(), map[model.DiskID]bool{}
 	for node := range placementMap.Nodes() {
 		upDisks[node.Disk] = !node.Health.IsDown && node.State != ring.NodeReplaced
 	}
-	isUp := func(node recoverylog.Node) bool { return upDisks[node.Disk] }
-	needsFormerSet := chain.Newest.Last.Index < uint64(logNodes.ChangedAt)
-	if !logNodes.Current.IsSealQuorum(isUp) || (needsFormerSet && !logNodes.Former.IsSealQuorum(isUp)) ||
-		ListDoubtfulNodes(placementMap, func(disk model.DiskID) bool { return upDisks[disk] }) != nil {
+	if ListDoubtfulNodes(placementMap, func(disk model.DiskID) bool { return upDisks[disk] }) != nil {
 		return false
 	}
 	blobs, err := k.Index.ListRecoveryBlobs()

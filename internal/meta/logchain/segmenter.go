@@ -211,23 +211,25 @@ func (s *segmenter) writeRun(ctx context.Context, run Run) error {
 	return err
 }
 
+// releaseGarbage also commits its step if a restore needs the newest segment and no frame names it yet. The frame of
+// that step does.
 func (s *segmenter) releaseGarbage(ctx context.Context) error {
-	for {
-		chain := s.Index.GetRecoveryChain()
-		hasGarbage := chain.HasGarbage && chain.Newest.Last.Index != 0
-		if !hasGarbage && s.confirmedFrom.Load() == chain.RecoverableFrom {
-			return nil
-		}
+	isDue := func(chain *recoverylog.Chain) bool {
+		logNodes, _ := s.Index.GetLogNodes()
+		neededEnd := min(max(chain.RecoverableFrom, uint64(logNodes.ChangedAt)), chain.Newest.Last.Index)
+		return chain.Newest.Last.Index != 0 && (chain.HasGarbage || s.getNamedEnd() < neededEnd)
+	}
+	for isDue(s.Index.GetRecoveryChain()) {
 		if _, err := s.readStoredEnd(ctx); err != nil {
 			return err
 		}
-		if !hasGarbage {
-			// The frame of the last release is stored, and names the newest segment.
-			s.confirmedFrom.Store(chain.RecoverableFrom)
-			continue
+		chain := s.Index.GetRecoveryChain()
+		if !isDue(chain) {
+			break
 		}
 		if err := s.commitStep(ctx, indexcmd.RecoveryLogStep{ReleaseGarbage: chain.Newest.Last.Index}); err != nil {
 			return err
 		}
 	}
+	return nil
 }

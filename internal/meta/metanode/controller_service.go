@@ -108,7 +108,7 @@ func (n *node) assembleStatus(runner *controller.Runner) *statusapi.Status {
 	status.Gateways = n.gateways.listGateways(time.Now(), n.index.ListGateways())
 	status.Mirrors = controller.DescribeMirrors(n.readClusterTime(), n.index.ListMirrors())
 	status.Clock = n.describeClock()
-	status.IsRecoverable, status.HasRecoveryGap = n.keeper.Load().Assess()
+	status.IsRecoverable, status.HasRecoveryGap = n.keeper.Load().Assess(runner.SelectWorkingLogNodes())
 	controller.Summarize(status)
 	status.Advice = append(status.Advice, adviseOnSlowMembers(status.MetaNodes)...)
 	n.upgrades.AddToStatus(status)

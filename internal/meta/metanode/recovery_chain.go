@@ -25,9 +25,9 @@ func (n *node) registerRecoveryChain(server *rpc.Server, metrics prometheus.Regi
 		Name: "photostore_index_recoverable",
 		Help: "1 on the leader if the data nodes can restore the exact index, and otherwise 0.",
 	}, func() float64 {
-		isRecoverable := n.controller.Load() != nil
-		if isRecoverable {
-			isRecoverable, _ = n.keeper.Load().Assess()
+		isRecoverable := false
+		if runner := n.controller.Load(); runner != nil {
+			isRecoverable, _ = n.keeper.Load().Assess(runner.SelectWorkingLogNodes())
 		}
 		return telemetry.EncodeFlag(isRecoverable)
 	})
@@ -36,7 +36,7 @@ func (n *node) registerRecoveryChain(server *rpc.Server, metrics prometheus.Regi
 func (n *leaderTerm) newKeeper() *logchain.Keeper {
 	return logchain.NewKeeper(logchain.KeeperConfig{
 		Index: n.index, Client: n.client, Blobs: n.newBlobStore(n.client), ListMembers: n.group.ListMembers,
-		WaitUntilStored: n.waitUntilStored,
+		WaitUntilStored: n.waitUntilStored, GetStoredHeader: n.commits.GetStoredHeader,
 		// A pass of erasure removes the entries that are one interval old from the Raft log.
 		MaxSegmentAge: min(maxSegmentAge, n.erasureInterval/2), Logger: n.logger,
 	})
