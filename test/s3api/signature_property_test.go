@@ -123,19 +123,20 @@ func (c client) observeEffect(result reply) string {
 }
 
 // requireSameEffects requires that each mutation is refused, or has the effect of the original.
-// A change by a refused request shows in the next observation.
-func requireSameEffects[T any](c client, original T, mutate func(*rand.Rand, T) T, send func(T) reply) {
+// A change by a refused request shows in the next observation. Each request is signed anew, because the attempt rule
+// refuses a signature that is seconds older than the client's last change.
+func requireSameEffects[T any](c client, signOriginal func() T, mutate func(*rand.Rand, T) T, send func(T) reply) {
 	c.putKeys("key", "source", "source,2")
-	result := send(original)
+	result := send(signOriginal())
 	require.Equal(c.t, 2, result.status/100, "the original was refused: %s", result.body)
 	expected := c.observeEffect(result)
 	for seed := range uint64(mutationCount) {
-		mutated := mutate(rand.New(rand.NewPCG(seed, 0)), original)
+		mutated := mutate(rand.New(rand.NewPCG(seed, 0)), signOriginal())
 		if result := send(mutated); result.status < 400 {
 			require.Equal(c.t, expected, c.observeEffect(result), "seed %d: %+v", seed, mutated)
 		}
 	}
-	require.Equal(c.t, expected, c.observeEffect(send(original)))
+	require.Equal(c.t, expected, c.observeEffect(send(signOriginal())))
 }
 
 func (c client) listSignedRequests() map[string]rawRequest {
@@ -185,7 +186,7 @@ func TestSignatureDeterminesEffect(t *testing.T) {
 					}
 				}
 				for _, request := range requests {
-					requireSameEffects(c, sign(request, strings.HasSuffix(kind, "URL")),
+					requireSameEffects(c, func() rawRequest { return sign(request, strings.HasSuffix(kind, "URL")) },
 						func(random *rand.Rand, signed rawRequest) rawRequest {
 							return mutateRequest(random, signed, mayChangeBody)
 						}, c.sendRawRequest)
@@ -196,7 +197,7 @@ func TestSignatureDeterminesEffect(t *testing.T) {
 	for _, version := range []int{2, 4} {
 		t.Run(fmt.Sprint("PostObject/Version", version), func(t *testing.T) {
 			c := e.newClient(t, "http")
-			requireSameEffects(c, c.signRawForm(version), mutateForm, c.postRawForm)
+			requireSameEffects(c, func() rawForm { return c.signRawForm(version) }, mutateForm, c.postRawForm)
 		})
 	}
 }

@@ -104,6 +104,8 @@ func TestKeyFilterHasAVersionThatBecomesCurrentAgain(t *testing.T) {
 // tableReads counts the reads of table files, and makes each take delay.
 type tableReads struct {
 	delay, totalCount, runningCount, maxRunningCount atomic.Int64
+	// While maxRunningCount is below awaitedCount, a read waits for others, for up to a minute.
+	awaitedCount atomic.Int64
 	// isFailing makes every read fail.
 	isFailing atomic.Bool
 }
@@ -117,6 +119,11 @@ func (r *tableReads) observeOperation(operation errorfs.Op) error {
 		runningCount := r.runningCount.Add(1)
 		for seen := r.maxRunningCount.Load(); seen < runningCount; seen = r.maxRunningCount.Load() {
 			r.maxRunningCount.CompareAndSwap(seen, runningCount)
+		}
+		for deadline := time.Now().Add(time.Minute); r.maxRunningCount.Load() < r.awaitedCount.Load(); {
+			if time.Sleep(time.Millisecond); time.Now().After(deadline) {
+				r.awaitedCount.Store(0)
+			}
 		}
 		time.Sleep(time.Duration(r.delay.Load()))
 		r.runningCount.Add(-1)
@@ -165,8 +172,8 @@ func TestColdLookupsOfOneBatchOverlap(t *testing.T) {
 	for i := range lookups {
 		lookups[i] = indexquery.ResolveQuery{Bucket: "photos", Key: formatKey(i * 2 * coldKeyCount / lookupCount)}
 	}
-	reads.delay.Store(int64(20 * time.Millisecond))
 	reads.maxRunningCount.Store(0)
+	reads.awaitedCount.Store(3)
 	results, _, _, err := f.LookUp(lookups)
 	require.NoError(t, err)
 	for i, result := range results {
