@@ -21,8 +21,14 @@ type loadPhase struct {
 	duration time.Duration
 }
 
-// offerToSaturatedGate returns the waits of the refused requests, in ascending order. Refusals cost nothing.
+// offerToSaturatedGate returns the waits of the refused requests, in ascending order.
 func offerToSaturatedGate(t *testing.T, phases ...loadPhase) (refusedWaits []time.Duration) {
+	refusedWaits, _ = measureSaturatedGate(t, phases...)
+	return refusedWaits
+}
+
+// measureSaturatedGate returns the waits in ascending order. Refusals cost nothing.
+func measureSaturatedGate(t *testing.T, phases ...loadPhase) (refusedWaits, admittedWaits []time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(Config{Capacity: 1, TargetDelay: testTargetDelay, IsCPUSaturated: func() bool { return true }})
 		var requests sync.WaitGroup
@@ -32,13 +38,14 @@ func offerToSaturatedGate(t *testing.T, phases ...loadPhase) (refusedWaits []tim
 			gate.RecordArrival(arrivedAt)
 			permit, err := gate.Acquire(t.Context(), 1)
 			defer permit.Release()
+			wait, waits := time.Since(arrivedAt), &refusedWaits
 			if err == nil {
+				waits = &admittedWaits
 				time.Sleep(saturatedServiceTime)
-				return
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			refusedWaits = append(refusedWaits, time.Since(arrivedAt))
+			*waits = append(*waits, wait)
 		}
 		for _, phase := range phases {
 			interval := time.Duration(float64(saturatedServiceTime) / phase.factor)
@@ -50,7 +57,8 @@ func offerToSaturatedGate(t *testing.T, phases ...loadPhase) (refusedWaits []tim
 		time.Sleep(2 * overloadInterval)
 	})
 	slices.Sort(refusedWaits)
-	return refusedWaits
+	slices.Sort(admittedWaits)
+	return refusedWaits, admittedWaits
 }
 
 func TestSaturatedGateRefusesALargeOverloadSoon(t *testing.T) {

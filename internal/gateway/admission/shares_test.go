@@ -39,6 +39,8 @@ type keyTraffic struct {
 	isWrite      bool
 	cost         int64
 	measuredFrom time.Time
+	// bodyTime passes between the charge of a request and its work.
+	bodyTime time.Duration
 
 	mutex        sync.Mutex
 	latencies    []time.Duration
@@ -69,6 +71,9 @@ func (c *clusterModel) serveRequest(traffic *keyTraffic) {
 	request.Name = traffic.name
 	startedAt := time.Now()
 	err := ChargeCost(WithRequest(context.Background(), &request), traffic.cost)
+	if err == nil {
+		time.Sleep(traffic.bodyTime)
+	}
 	for remaining := traffic.cost; remaining > 0 && err == nil; remaining -= modelSliceCost {
 		c.cores <- struct{}{}
 		time.Sleep(modelRequestTime * time.Duration(min(remaining, modelSliceCost)/RequestCost))

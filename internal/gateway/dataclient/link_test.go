@@ -2,6 +2,7 @@ package dataclient
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"photostore/internal/cluster/model"
+	"photostore/test/knownbug"
 )
 
 const testPhotoSize = 2 << 20
@@ -130,27 +132,54 @@ func TestBytesInFlightGrowForSlowDisksAndFallForASaturatedLink(t *testing.T) {
 	})
 }
 
+// linkShares holds the completed rates, relative to those of a link that refuses all kinds in proportion.
+type linkShares struct{ photos, thumbnails, uploads float64 }
+
+// measureLinkShares offers factor times the capacity of the link.
+func measureLinkShares(t *testing.T, factor float64) (shares linkShares) {
+	runLinkModel(t, func(t *testing.T, link *linkModel) {
+		const readRate, uploadRate = 120, 16
+		link.photoTime = time.Second / (readRate + 3*uploadRate)
+		measureShare := func(rate float64, size int, transfer transferFunc) float64 {
+			return offerTransfers(t, factor*rate, size, addRetries(transfer)) / (min(factor, 1) * rate)
+		}
+		var kinds sync.WaitGroup
+		kinds.Go(func() { shares.photos = measureShare(readRate, testPhotoSize, link.readBlob) })
+		kinds.Go(func() { shares.thumbnails = measureShare(readRate, 14_000, link.readBlob) })
+		kinds.Go(func() { shares.uploads = measureShare(uploadRate, testPhotoSize, link.uploadBlob) })
+		kinds.Wait()
+	})
+	return shares
+}
+
 func TestOverloadedLinkLeavesReadsTheirShareAndUploadsMostOfTheirs(t *testing.T) {
+	t.Parallel()
 	for _, factor := range []float64{0.9, 1.2, 2.5, 5} {
-		runLinkModel(t, func(t *testing.T, link *linkModel) {
-			const readRate, uploadRate = 120, 16
-			link.photoTime = time.Second / (readRate + 3*uploadRate)
-			var kinds sync.WaitGroup
-			defer kinds.Wait()
-			checkShare := func(kind string, rate float64, size int, transfer transferFunc, minShare float64) {
-				kinds.Go(func() {
-					completedRate := offerTransfers(t, factor*rate, size, addRetries(transfer))
-					share := completedRate / (min(factor, 1) * rate)
-					assert.GreaterOrEqual(t, share, minShare, "%s at factor %g", kind, factor)
-				})
-			}
-			checkShare("photos", readRate, testPhotoSize, link.readBlob, 0.9)
-			checkShare("thumbnails", readRate, 14_000, link.readBlob, 0.9)
-			// Uploads also wait behind reads, and get about 0.75 of their share. The order of simultaneous goroutines
-			// moves that by up to 12%.
-			checkShare("uploads", uploadRate, testPhotoSize, link.uploadBlob, 0.6)
-		})
+		// Uploads are few, and the order of simultaneous goroutines moves their share by up to 12%.
+		maxReadShare, minUploadShare := 1.1, 0.8
+		if factor > 2 { // TestKnownBugOverloadedLinkRefusesUploadsMoreThanReads has the narrow bounds.
+			maxReadShare, minUploadShare = 1.2, 0.6
+		}
+		shares := measureLinkShares(t, factor)
+		description := fmt.Sprintf("%+v at factor %g", shares, factor)
+		assert.GreaterOrEqual(t, min(shares.photos, shares.thumbnails), 0.9, description)
+		assert.LessOrEqual(t, max(shares.photos, shares.thumbnails), maxReadShare, description)
+		assert.GreaterOrEqual(t, shares.uploads, minUploadShare, description)
+		assert.LessOrEqual(t, shares.uploads, 1.2, description)
 	}
+}
+
+// Uploads wait behind a backlog of reads, whereas reads wait behind no backlog of uploads. One run can be within the
+// bounds by chance, so this test has several.
+func TestKnownBugOverloadedLinkRefusesUploadsMoreThanReads(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for attempt := 0; attempt < 5 && violation == nil; attempt++ {
+		if shares := measureLinkShares(t, 5); shares.uploads < 0.8 || max(shares.photos, shares.thumbnails) > 1.1 {
+			violation = fmt.Errorf("the shares are %+v, expected at least 0.8 for uploads and at most 1.1", shares)
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestOverloadOfUploadsFormsNoBacklog(t *testing.T) {

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -111,8 +112,11 @@ func TestRandomRollbacks(t *testing.T) {
 			for position := range witnesses {
 				require.Contains(t, leader.machine.GetValues(), fmt.Sprint("acknowledged-", position))
 			}
-			// In production, the recovery log proves this. Until then, a member keeps the proposals of another branch.
-			leader.core.SetTrust(leader.core.GetStatus().Term, replica.TrustProven)
+			// A member keeps the proposals of another branch until the recovery log proves the leader's. Every other
+			// state must converge without that proof.
+			if slices.ContainsFunc(c.members, func(m *member) bool { return m.core.HasForkedProposals(leader.core) }) {
+				c.trustLeader(replica.TrustProven)
+			}
 			c.commit(1)
 			c.requireConverged()
 		})
