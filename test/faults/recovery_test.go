@@ -101,9 +101,10 @@ func (r *recoveryRun) startTools(buckets ...string) {
 		},
 	}
 	r.t.Cleanup(func() {
-		for _, name := range []string{r.follower.name, r.mirror.name} {
-			if r.t.Failed() {
-				r.t.Logf("end of the log of the %s:\n%s", name, r.cluster.Dev.ReadLogTail(name, 25))
+		for _, ended := range []*tool{r.follower, r.mirror} {
+			if r.t.Failed() && ended.process != nil {
+				r.t.Logf("the %s ended with %v; end of its log:\n%s",
+					ended.name, ended.process.ProcessState, r.cluster.Dev.ReadLogTail(ended.name, 25))
 			}
 		}
 	})
@@ -118,6 +119,8 @@ func (r *recoveryRun) startTool(started *tool) {
 	defer log.Close()
 	process := r.cluster.NewCommand(r.cluster.Dev.Executable, started.arguments...)
 	started.process, process.Stderr, process.Env = process, log, append(process.Env, started.environment...)
+	// A stopped process gets SIGHUP if its process group becomes orphaned, as when the shell that began the test exits.
+	process.SysProcAttr.Setsid = true
 	require.NoError(r.t, process.Start())
 	r.t.Cleanup(func() { _ = process.Wait() }) // The end of the test kills it.
 }
