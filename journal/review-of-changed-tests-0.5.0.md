@@ -105,3 +105,37 @@ Their two tests asserted that no set is chosen. `TestUnstoredSetWithoutAQuorumIs
 It is as strict as the plain stop that it replaced. It repeats only the preparation, before the unlogged batch is written, and no assertion or limit changed. Two members at
 different positions are a legal state, in which the same batch gives two different indexes, and so not the majority of two that the test needs.
 A member that fails to stop or to return still fails the test.
+
+## The tests that changed after commit a8301f78
+
+A model that had written none of these changes read the difference of every existing test file. It did not read the new files for this purpose.
+
+| Change | Verdict |
+|---|---|
+| `TestSeeds` no longer requires the path "write completed below the floor" | As strict. That assertion only checked the coverage of the seeds. The schedule `write-below-floor` requires the path in every run under the same oracle, which still judges any seed that reaches it |
+| `reserveTailLoss` also spares the sets before the current one | Fewer faults, but only of a kind that the function already excluded for the current sets: the loss of the group together with every copy of a frame. The restore then reports a gap, which `TestGapIsRefusedUnlessTheLossIsAccepted` requires. Seeds that keep the group are unchanged |
+| `TestRandomRollbacks` gave every leader `TrustProven` | **Weaker, and narrowed.** The line hid whether a branch of mere elections is discarded without a proof. The leader now gets it only if a member holds proposals on another branch. Of 400 seeds, all but 343 pass |
+| Seed 343 of that test | **A fault of the product,** of liveness only. `isSupersededBy` compares the membership indexes of two branches, which have no order. `TestKnownBugMemberWithALaterMemberListStaysOnALostBranch` has a fixed schedule for it. Dropping the comparison would widen a rule that deletes a member's state, and needs its own argument for a proven leader that is stale |
+| The test of an overloaded link asked 0.6 of their share for uploads instead of 0.8, and had lost every upper bound | **Weaker.** The old bounds are back at 0.9 and 1.2 times the capacity, where 450 runs gave uploads at least 0.85. At 2.5 and 5 times, 25 runs gave 0.76 to 0.83 and 0.72 to 0.77, so the old bounds are now an expected failure |
+| The refusal of cached photos behind uploads has no test | It went with its mechanism. `TestStallOfBusyWritesDelaysNoRead` requires the opposite |
+| The pace of refusals applies to those before 1.5 s instead of 8 s | It exempts more refusals, and has to: the old gate paced by waiting up to 8 s, which was the known bug. The pace protects the goodput, whose bound of 0.9 is unchanged, also in the model that charges for refusals. The longest wait for a refusal there fell from 4 s to 1.51 s |
+| `TestKnownBugSaturatedGateRefusesAnOverloadLate` became a regular test | Stricter, with the 90th percentile instead of the median, and late refusals are fixed. The open issue is about late admissions, and had no test. `TestKnownBugSaturatedGateServesSomeRequestsLate` shows 1.5 s |
+| Each node of three tests in `test/salvage` has its own secret file | As strict. Running nodes now reload a shared file, which would have given the new secret to the node that must miss it. No assertion changed |
+| The known bug of overwrites without holes became a test of 20 a second instead of 80 | **Not a fix.** The rate is now a documented limit, and the test asserts that limit |
+| The known bug of a capped disk became a regular test | Its limit fell from 100 to 10 ms, and it requires progress of the repair. It omits the first second, in which the cap is not known yet |
+| The test of the loss of all log directories waits for empty upload logs | Right. It would otherwise destroy all N copies of an upload |
+| The slow clients of `test/gateway` move some bytes every 10 s | As strict. They still hold their transfers open, and silent clients are disconnected by design |
+| The copies of `TestCopiesFinishWhileTheirSourcesHoldAllMemory` fill the memory of uploads | As strict. That is all that copies can take |
+| The oracle of the simulation takes N from the map | Equal in every scenario without a change of the count |
+| The random schedules of `meta/commit` and `TestLogProtocol` replace unstored sets, and begin without log nodes | Stricter. They have more faults and more seeds |
+| `WaitUntilArchived` accepts a group that continues the chain, and `startForkedCluster` waits for the log nodes | As strict. Each waits for its precondition |
+| The other known bugs of the restore, the mirror, salvage and the start of a member became regular tests | Each asserts what its expected failure had checked, or more |
+
+### The follower that stopped once
+
+`TestRecoveryUnderFaults` once timed out because the archive had not advanced since the first pause of `backup --follow`. The first guesses were a call without a timeout,
+and a loop in the filling of a gap. But 20 followers advanced after each of 755 double pauses.
+
+The process had been killed. The test ran in the background of a shell, which exited during the pause. That orphans the process group, and the stopped follower died of SIGHUP.
+Ending the shell at that moment gave the same failure. The nodes were immune, since each has its own session. The follower and the mirror now have one too,
+and a failure of the test prints how they ended.
