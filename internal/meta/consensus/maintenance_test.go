@@ -10,17 +10,17 @@ import (
 	"photostore/internal/cluster/wire"
 )
 
-// pinningDisk is below the reserve while it holds a checkpoint, as after compactions that replaced its tables, and
-// while isFull is set.
+// pinningDisk is below the reserve while isFull is set. With hasCompacted, it also is while it holds a checkpoint, as
+// after compactions that replaced its tables.
 type pinningDisk struct {
 	vfs.FS
-	isFull     atomic.Bool
-	checkCount atomic.Int64
+	isFull, hasCompacted atomic.Bool
+	checkCount           atomic.Int64
 }
 
 func (d *pinningDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := d.FS.GetDiskUsage(path)
-	if d.hasCheckpoint() || d.isFull.Load() {
+	if (d.hasCompacted.Load() && d.hasCheckpoint()) || d.isFull.Load() {
 		usage.AvailBytes = minReserveBytes / 2
 	}
 	d.checkCount.Add(1)
@@ -47,6 +47,7 @@ func TestSnapshotSourceFreesPinnedFilesBeforeItStopsUploads(t *testing.T) {
 		g.waitUntil("the disk is checked twice", func() bool { return disk.checkCount.Load() >= expectedCount })
 	}
 	openCheckpoint()
+	disk.hasCompacted.Store(true) // A checkpoint that is still being created pins nothing, and cannot be evicted.
 	g.waitUntil("the source has freed the space", func() bool { return !disk.hasCheckpoint() })
 	waitForChecks()
 	require.NoError(t, source.CheckDiskSpace())
