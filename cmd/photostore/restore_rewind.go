@@ -147,6 +147,9 @@ func (c *restoreCommand) applyFormerIndex(ctx context.Context, client *metaclien
 	if count := report.ActionCounts[rewind.ActionFailed]; err == nil && count > 0 {
 		return fmt.Errorf("%d steps failed; remove their causes, and run the command again", count)
 	}
+	if count := report.ActionCounts[rewind.ActionLost]; err == nil && count > 0 && !c.DryRun {
+		return fmt.Errorf("%d versions cannot return, because their bytes were collected", count)
+	}
 	return err
 }
 

@@ -200,7 +200,10 @@ func TestRestoreUntilKeepsLaterUploadsAndRevocations(t *testing.T) {
 		c.rewindArchive(until, "--only=photos/kept-photo-0").ActionCounts)
 	c.WaitUntilRecoverable()
 	c.WipeMetadata()
-	output := c.runRestore(until)
+	result := c.TryRun("restore", c.directory, "--recovery-key", c.recoveryKey, until)
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, "1 versions cannot return")
+	output := result.Stdout
 	c.WaitForReadiness("gateway-1")
 	require.Contains(t, output, expectedLoss)
 	require.Regexp(t, fmt.Sprint("unchanged\taccess key ", key["access_key_id"], ".*revoked"), output)
@@ -262,6 +265,7 @@ func TestRestoreUntilRefusesATimeThatTheArchiveDoesNotReach(t *testing.T) {
 func TestArchiveContinuesThroughAnExactRestore(t *testing.T) {
 	t.Parallel()
 	c := startArchivedCluster(t, 1)
+	c.Run("collection", "off") // The overwritten versions must outlast the grace period.
 	c.WaitUntilRecoverable()
 	c.stopFollower()
 	first := c.bucket.PutRandomObject("photo", 100)
