@@ -33,7 +33,7 @@ Traces of single runs with 90 and 300 nodes, in ms.
 | Step | First version | Now |
 |---|--:|--:|
 | Election | 220–260, or 550–600 for 30 s after the leader had been late | 220–460 |
-| Until the new leader has the report and proposes | 10–45 | 10–15 |
+| Until the new leader has the report and proposes | 10–45 | 6–15 |
 | Commit of the health | 105–120 | 7–9 |
 | Choice and commit of the substitutes | 35–40 | 13–20 |
 | Gateways have the map | 25–60 | 7–35 |
@@ -46,7 +46,7 @@ each of 200 nodes is within 3 of the mean of 15.
 
 ## The return is the harder half
 
-The first run with 3,000 nodes passed the outage, collapsed at the return, and stayed so for three minutes with 28 of 32 cores busy. Counting the dials at 300 nodes
+The first run with 3,000 nodes marked the zone as down and up again, and then collapsed. It had not recovered after four minutes. It kept 28 of 32 cores busy on average. Counting the dials at 300 nodes
 showed TLS handshakes from three sources:
 
 - Every late node started a search for a relay, which costs up to 19 handshakes, and those made other nodes late. A process now runs 8 searches at once,
@@ -54,13 +54,25 @@ showed TLS handshakes from three sources:
 - Every data node checked its route to the lost leader before it asked for the new one.
 - All substitutes were returned in one change, so 1,000 nodes connected to their sources together. Now 80 nodes a second do.
 
-These changes were measured only together, and with the queue for handshakes. The collapse did not recur. At 300 nodes on 4 cores, the pacing and the bound on searches
-lowered the worst second of a return from a GET p99 of 203 ms and a PUT p99 of 524 ms to 62 and 128, in one run each.
+These changes were measured only together, and with the queue for handshakes and separate cores for the data nodes. The collapse did not recur. At 300 nodes on 4 cores,
+the worst second of a return fell from a GET p99 of 203 ms and a PUT p99 of 524 ms to 62 and 128, in one run each, of which the second had the pacing.
 
 Two more changes follow from arithmetic, and were not measured alone. A gateway no longer scans the map for each confirmation. And substitutes now take the share of the
 unwritable partitions: with a uniform draw, the first node to return got 16 times its usual writes.
 
-A node that starts or resumes still announces itself to all five members before its first heartbeat is answered. That is more than half of its handshakes. A restore's
+Before the change of the substitutes' share, these single runs had 8,000 requests/s, and all data nodes shared 20 cores. The other roles kept 8 to 11 of their 12 cores busy even without a fault.
+[Zones](../docs/zones.md#measured-loss-of-a-zone) has the later runs, at half the rate.
+
+| Nodes | Fault | PUT p99 in the fault's second, ms | Later seconds over the limits | Slowest PUT, ms | Failed |
+|--:|---|--:|--:|--:|--:|
+| 930 | Freeze; cut; power loss | 528; 614; 434 | 5; 0; 4 | 545; 623; 1,343 | 0 |
+| 3,000 | Freeze | 494 | 8 | 6,226 | 536 PUTs |
+| 3,000 | Power loss | 823 | 6 | 999 | 0 |
+
+The return at 3,000 nodes is not solved, and was not profiled. In the run with failures, the recovery log was late and leadership moved. The next things to try
+are to mark the returning nodes as up a few at a time, so that gateways write to none that is still reconnecting, and to remove the following handshakes.
+
+A node that starts or resumes still announces itself to all five members before its first heartbeat is answered. That can be five more handshakes for each. A restore's
 timeouts depend on those announcements, so they were left as they are.
 
 ## A slow zone
