@@ -28,7 +28,7 @@ showed no gain in throughput.
 | 16 | 3.2–3.3 | 1.6–2.0 | 7.9–8.3 | 22–28 |
 
 It saves 1.5 ms of CPU with 16 streams, loses with 4, and always adds latency. At 300 photos a second,
-`crypto/md5` has one stream active on average.
+`crypto/md5` has one stream active on average. [Lanes with another scheduler](md5-lanes.md) later won.
 
 ## Blob cache
 

@@ -43,3 +43,15 @@ For 4 KiB without TLS, nginx takes 71 to 88 µs of CPU time for its four exchang
 With two worker processes, none of 384 writes that were abandoned during pauses of nginx took effect. No request failed through a rolling restart, eight reloads,
 or with 1,000 clients at `--max-connections=256`. The new file also works with gateways of release 0.4.0, and the former file with new gateways.
 The former file needs an open listener for each confirmation, so a slow upload that outlasts the drain delay of a new gateway fails.
+
+## Photos over HTTPS
+
+Photos were measured later, from 32 clients over HTTPS, with one proxy process on its own core and the cluster on a `tmpfs`. The machine had other work, which varied.
+Each column lists the same five runs.
+
+| Upload | nginx, PUTs/s | HAProxy | nginx, CPU ms a PUT | HAProxy |
+|---|---|---|---|---|
+| 150 KB | 1,067; 1,262; 730; 735; 1,715 | 1,375; 1,375; 662; 564; 1,675 | 0.3 | 0.2 to 0.3 |
+| 2 MiB | 201; 265; 63; 120; 339 | 214; 188; 54; 49; 267 | 2.0 to 2.5 | 2.4 to 3.4 |
+
+With the former file, nginx had taken 1.2 ms for 150 KB and 4.0 ms for 2 MiB. No gap remains for photos that these runs resolve, so the file was not changed.
