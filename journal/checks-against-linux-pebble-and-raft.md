@@ -67,3 +67,31 @@ instead would never end for a table whose one key has an overwritten value.
 | The first term exceeds that of the restored entry | Holds. The start takes the term of the last entry, and the sole voter campaigns |
 | Terms and indexes may repeat those of the lost group | Holds, because a witness counts only in its own group, and every member has a new ID |
 | A crash between the installation and the new record is harmless | Holds by reading, and was not tried: the member's new ID is not in the old list, so it cannot vote |
+
+## The upload log
+
+The sources were fsync(2) and Pebble's `vfs/default_linux.go`. The source of XFS and ext4 was not read, and no power was cut. The other rows are from reading the code.
+
+| The code assumes | Result |
+|---|---|
+| `SyncData` makes a record in preallocated space durable | Holds. `Preallocate` keeps the size, so each commit grows the file, and `fdatasync` flushes the metadata that a read needs. It does not cover the name, so the first commit syncs the directory |
+| A start may release a record whose blob the disk lists | Holds. A segment without an index file is synced, evicted and scanned on the medium first |
+| A loss while the node runs revokes the acknowledgements in flight | Holds. `revokeConfirmations` raises the partition's epoch even for an owner that has not confirmed |
+| One SSD holds one replica of a blob at most, also after a move | Holds. Only the gateway's write sets the flag, and a later owner gets its copy by a repair, which bypasses the log |
+| A file that a start cannot read is left to the next start | **Did not hold.** The scan replaced unreadable pages with zeros, so a file that returned `EIO` had no records, and was removed without a message |
+| A record of a former directory that is flagged as corrupt is worthless | **Did not hold.** Any read error sets the flag, and the file was then removed |
+
+In both faults the new incarnation copied the blobs from other replicas, but a transient error destroyed a copy that could be the last. A file whose unreadable pages may hide
+a record is now kept, and its readable records are moved. A former directory gives up a record only if its bytes were read and are wrong or too few. The cost is that one
+permanently bad page keeps the log out of service until the directory is emptied.
+
+## The read-only credential and removed secrets
+
+The source was `Certificate.Verify` in Go's `crypto/x509`. The other rows are from reading the code.
+
+| The code assumes | Result |
+|---|---|
+| A self-signed leaf verifies without being a CA | Holds. A certificate that is in the pool is its own chain. `authenticate` then compares the whole certificate |
+| A reader cannot act as a server, or call through a relay | Holds. `RootCAs` has no reader certificate, and `rpc.relay` has no `RestrictReadOnly` |
+| The settings, buckets and objects that a reader may query hold no secret key | Holds for their present fields. A reader does see names, attributes, policies and the IDs of access keys |
+| A handshake that overlaps the removal of its secret is disconnected | Holds. `context.AfterFunc` runs for a context that has ended. It does so on another goroutine, so a request at that instant may still be served |

@@ -44,9 +44,7 @@ type UploadLogStatus struct {
 // of options that describe the store. onLoss is Options.OnCorrupt for logged blobs.
 func (s *Store) OpenUploadLog(options uploadlog.Options, onLoss func(model.BlobID)) {
 	options.Disk, options.Logger = s.diskID, s.options.Logger
-	options.ScanFile = func(medium io.ReaderAt, size int64, address segment.Address) ([]segment.Entry, error) {
-		return segment.Scan(io.NewSectionReader(&zeroFillingReader{file: medium}, 0, size), size, address)
-	}
+	options.ScanFile = scanLogFile
 	log, recovered := uploadlog.Open(options)
 	d := newDestager(s, log, onLoss)
 	s.destager.Store(d)
@@ -66,6 +64,28 @@ func (s *Store) OpenUploadLog(options uploadlog.Options, onLoss func(model.BlobI
 	d.start()
 }
 
+// scanLogFile returns the readable records, and an error if an unreadable page may hide others.
+func scanLogFile(medium io.ReaderAt, size int64, address segment.Address) ([]segment.Entry, error) {
+	reader := &zeroFillingReader{file: medium}
+	entries, err := segment.Scan(io.NewSectionReader(reader, 0, size), size, address)
+	if err == nil && mayHideRecords(reader.unreadablePages, entries) {
+		err = fmt.Errorf("%d pages are unreadable; restart the node when the SSD is repaired, emptied or replaced",
+			len(reader.unreadablePages))
+	}
+	return entries, err
+}
+
+// isLogRecordDestroyed reports whether the log has wrong bytes for e, or too few. A read error proves neither.
+func (s *Store) isLogRecordDestroyed(log *uploadlog.Log, e segment.Entry) bool {
+	record, err := log.ReadExtent(e.Segment, e.GetExtent())
+	if err != nil {
+		return isAnyOf(err, io.EOF, io.ErrUnexpectedEOF)
+	}
+	defer record.Release()
+	blob, isValid := segment.DecodeRecord(record.Bytes, s.getAddress(e))
+	return !isValid || blob.Ref != e.GetRef()
+}
+
 // DrainUploadLog moves the blobs of a log that the store will not use to the disk, and removes its files.
 func (s *Store) DrainUploadLog(options uploadlog.Options) error {
 	s.OpenUploadLog(options, func(model.BlobID) {})
@@ -75,14 +95,13 @@ func (s *Store) DrainUploadLog(options uploadlog.Options) error {
 	err := d.log.GetStatus().Failure
 	for _, record := range d.failed {
 		s.mutex.Lock()
-		current, _ := s.catalog.FindEntry(record.ID)
 		isLogged := s.catalog.ContainsRecord(record.Entry)
 		if isLogged {
 			s.catalog.DeleteEntry(record.ID)
 		}
 		s.mutex.Unlock()
-		if isLogged && !current.IsCorrupt() {
-			err = fmt.Errorf("the disk cannot take the uploads in %s: %w", options.Directory, record.cause)
+		if isLogged && !s.isLogRecordDestroyed(d.log, record.Entry) {
+			err = fmt.Errorf("cannot move the uploads in %s to the disk: %w", options.Directory, record.cause)
 		} else {
 			d.log.ReleaseRecord(record.Entry)
 		}

@@ -452,3 +452,84 @@ func encodeLogFile(s *loggedStore, sizes ...int) (blobs []Blob, name string, con
 	}
 	return blobs, fmt.Sprintf("%010d-%016x.uploads", number, s.diskID), content
 }
+
+// A file that the SSD cannot read at one start may hold a blob's last copy, and be readable at the next.
+func TestStartKeepsALogFileThatItCannotRead(t *testing.T) {
+	t.Parallel()
+	s := openLoggedStore(t)
+	blobs := s.crashWithBacklog(1000, 500_000)
+	s.ssd.failRequests(errorfs.OpFileReadAt, syscall.EIO)
+	failure := s.open().GetUploadLogStatus().Failure
+	erasureErr := s.WaitUntilUploadLogIsErased(t.Context())
+	require.NoError(t, s.Close())
+
+	s.ssd.fault.Store(nil)
+	requireStored(t, s.open().Store, blobs...)
+	require.ErrorContains(t, failure, "unreadable")
+	require.Error(t, erasureErr)
+}
+
+func TestFormerLogIsKeptIfItCannotBeRead(t *testing.T) {
+	t.Parallel()
+	// The first read of the only file is the scan, and the later ones are those of the copy to the disk.
+	for _, successfulReadCount := range []int32{0, 1} {
+		s := openLoggedStore(t)
+		blobs := s.crashWithBacklog(1000)
+		s.Store, s.options.FS, s.options.SizeBytes = openStore(t, Options{FS: s.disk.wrap()}), s.ssd.wrap(), 0
+		var readCount atomic.Int32
+		s.ssd.setFault(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && readCount.Add(1) > successfulReadCount {
+				return syscall.EIO
+			}
+			return nil
+		})
+		failure := s.DrainUploadLog(s.options)
+
+		s.ssd.fault.Store(nil)
+		require.NoError(t, s.DrainUploadLog(s.options))
+		requireStored(t, s.Store, blobs...)
+		require.Error(t, failure)
+	}
+}
+
+func TestPartlyReadableLogFileIsKeptAndItsReadableRecordsAreMoved(t *testing.T) {
+	t.Parallel()
+	var s *loggedStore
+	var blobs []Blob
+	for s == nil || len(s.listLogFiles()) > 1 { // The log seals a file after some seconds.
+		s = openLoggedStore(t)
+		blobs = s.crashWithBacklog(1000, 2000)
+	}
+	s.ssd.setFault(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 {
+			return syscall.EIO
+		}
+		return nil
+	})
+	s.open().waitForEmptyBacklog()
+	requireStored(t, s.Store, blobs[1])
+	require.NoError(t, s.Close())
+
+	s.ssd.fault.Store(nil)
+	requireStored(t, s.open().Store, blobs...)
+	require.NoError(t, s.WaitUntilUploadLogIsErased(t.Context()))
+}
+
+func TestFormerLogWithADestroyedRecordIsRemoved(t *testing.T) {
+	t.Parallel()
+	for _, isTruncated := range []bool{false, true} {
+		s := newLoggedStore(t, vfs.Default, t.TempDir()).open()
+		blobs := s.crashWithBacklog(20_000)
+		path := filepath.Join(s.options.Directory, s.listLogFiles()[0])
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if content[10_000] ^= 1; isTruncated {
+			content = content[:10_000]
+		}
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		s.Store, s.options.FS, s.options.SizeBytes = openStore(t, Options{FS: s.disk.wrap()}), s.ssd.wrap(), 0
+		require.NoError(t, s.DrainUploadLog(s.options))
+		require.Empty(t, s.listLogFiles())
+		requireCode(t, model.CodeBlobMissing, s.Verify(blobs[0].Ref.ID))
+	}
+}

@@ -114,7 +114,7 @@ func (l *Log) eraseReleasedRecords() (err error) {
 	l.mutex.Lock()
 	for _, file := range l.files {
 		switch file.isSealed = file.isSealed || now.Sub(file.createdAt) >= maxActiveTime; {
-		case !file.isSealed || file.isWriting:
+		case !file.isSealed || file.isWriting || file.mayHideRecords:
 		case len(file.records) == 0:
 			removable = append(removable, file.number)
 		case !file.releasedAt.IsZero() && now.Sub(file.releasedAt) >= maxRetentionTime:

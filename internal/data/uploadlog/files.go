@@ -28,6 +28,8 @@ type logFile struct {
 	records map[uint32]segment.Entry
 	// isSealed means that no further commit starts on the file, and isWriting that one is running.
 	isSealed, isWriting bool
+	// mayHideRecords means that the scan has failed for a part of the file. This process never erases it.
+	mayHideRecords bool
 	// releasedAt is the time of the last release, or zero once the released records are erased.
 	createdAt, releasedAt time.Time
 
@@ -99,7 +101,7 @@ func (l *Log) recoverFiles() (recovered []segment.Entry, err error) {
 	return recovered, err
 }
 
-// recoverFile returns entries together with an error if the file is readable but may not be durable.
+// recoverFile returns entries together with an error if the file is partly readable, or may not be durable.
 func (l *Log) recoverFile(number segment.Number) ([]segment.Entry, error) {
 	handle, syncErr := l.options.FS.OpenReadWrite(l.getFilePath(number), vfs.WriteCategoryUnspecified)
 	if syncErr == nil {
@@ -114,14 +116,17 @@ func (l *Log) recoverFile(number segment.Number) ([]segment.Entry, error) {
 		entries, err = l.options.ScanFile(medium, info.Size(), segment.Address{Disk: l.options.Disk, Segment: number})
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("scan %s: %w", l.getFilePath(number), err), handle.Close())
+		if err = fmt.Errorf("scan %s: %w", l.getFilePath(number), err); len(entries) == 0 {
+			return nil, errors.Join(err, handle.Close())
+		}
 	}
 	file := l.addFile(number, info.Size())
+	file.mayHideRecords = err != nil
 	file.handle, file.medium, file.isSealed, file.releasedAt = handle, medium, true, time.Now()
 	for _, e := range entries {
 		file.records[e.Offset] = e
 	}
-	return entries, syncErr
+	return entries, errors.Join(err, syncErr)
 }
 
 // createFile allocates the file's space. The first commit makes its name durable.

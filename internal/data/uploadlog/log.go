@@ -50,7 +50,7 @@ type Options struct {
 	SizeBytes int64
 	Disk      model.DiskID
 	Logger    *slog.Logger
-	// ScanFile returns the records of a file that an earlier process wrote.
+	// ScanFile returns the records of a file that an earlier process wrote. With an error, they may be incomplete.
 	ScanFile func(medium io.ReaderAt, size int64, address segment.Address) ([]segment.Entry, error)
 	// WriteTimeout bounds one commit, and HungTimeout a read. Zero selects their defaults.
 	WriteTimeout, HungTimeout time.Duration

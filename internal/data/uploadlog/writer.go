@@ -127,8 +127,9 @@ func (l *Log) reserveBatch() (*logFile, segment.Extent) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	count, batchBytes := 0, int64(0)
-	for ; count < len(l.queue) && (count == 0 || batchBytes+l.getPaddedSize(&l.queue[count]) <= maxBatchBytes); count++ {
+	for count < len(l.queue) && (count == 0 || batchBytes+l.getPaddedSize(&l.queue[count]) <= maxBatchBytes) {
 		batchBytes += l.getPaddedSize(&l.queue[count])
+		count++
 	}
 	if count == 0 {
 		return nil, segment.Extent{}
