@@ -43,6 +43,27 @@ The figures are the variant's CPU time for each request in all servers, relative
 | 5 ms between a data node's fsyncs from 1,000 writes/s, instead of 5,000 | 1.03; 0.97; 0.95; 0.94 | Rejected: it adds latency with idle cores, and the goal's rate is above both thresholds |
 | `GOMAXPROCS=1` for data nodes | 0.92; 0.95; 0.97; 0.97 | Rejected again: large objects need the cores |
 
+## The limit on 16 cores
+
+An otherwise idle AMD EPYC guest with 32 cores, servers on 16, 20,000 objects, and the code collapsed. Three new clusters on the disk alternated with three on tmpfs.
+Each ran the variants in random order, in closed loops of 2 s. The host withheld the least CPU time from the third runs.
+
+| Storage | Variant | 512 clients, 1,000 requests/s | 2,048 clients, 1,000 requests/s | Servers' µs with 2,048 |
+|---|---|---|---|---|
+| Disk | **Defaults** | 61; 70; 78 | 83; 91; 110 | 177; 164; 137 |
+| Disk | 10 ms between fsyncs from 2,000 writes/s | 63; 72; 79 | 92; 102; 108 | 156; 144; 138 |
+| Disk | `GOMAXPROCS=1` for data nodes | 61; 72; 70 | 80; 98; 112 | 179; 146; 135 |
+| tmpfs | Defaults | 75; 67; 84 | 110; 104; 116 | 135; 143; 133 |
+
+The goal is missed: the best run on the disk reached 110,000, with a GET p99 of 82 ms. The highest rate within the latency limits was not searched for.
+
+- **The servers' CPU is the limit.** With 2,048 clients they used about 15 of their 16 cores.
+- **The generator is not.** It used at most 6.3 of its 16 cores.
+- **The fsync is a small part on a quiet host.** tmpfs gained 5% in the third pair of runs, and 14 and 33% in the disturbed ones.
+- **512 clients understate the capacity.** Batches stay small, so a request costs 179 µs instead of 137.
+
+The longer fsync interval gained 11% in the two disturbed runs and nothing in the quiet one, so it was not adopted. It deserves longer runs.
+
 ## Where the time goes
 
 `perf` over all eleven processes at about 45,000 requests/s, on tmpfs. The rows overlap.
@@ -65,5 +86,5 @@ A data node encodes its tail's state twice for each frame, which is 6% of that n
 ## What to try next
 
 - Huge pages for only the parts of a member that it never releases, the row cache and the memtables. The bound is 10% of a member, or 2% of the total.
-- A data node that uses one processor while all its requests are small: 3 to 8% of the total above. Changing `GOMAXPROCS` stops the world.
+- A data node that uses one processor while all its requests are small: 3 to 8% of the total on shared cores, and no clear gain on idle ones. Changing `GOMAXPROCS` stops the world.
 - Fewer cache lines for each request in a gateway. Each of hundreds of connections has its own stack and buffers, which are cold at its next request. That cost was not measured.
