@@ -40,7 +40,7 @@ run_test() {
 max_running_count=$((($(nproc) + 7) / 8)) pids=() exit_status=0
 for seed in $(seq "$first_seed" "$last_seed"); do
 	for test in TestHistoryUnderDisasters TestRecoveryUnderFaults TestHistoryUnderFaults TestPartialFaults \
-		TestHistoryUnderLogDirectoryFaults; do
+		TestHistoryUnderLogDirectory{Faults,Backlog} TestHistoryUnderZoneFaults TestHistoryUnderConfirmation; do
 		run_test "$seed" "$test" &
 		pids+=($!)
 		if ((${#pids[@]} == max_running_count)); then

@@ -177,7 +177,11 @@ func (r *run) controlFileSystem(directory string, request uint, argument int) {
 
 // freezeLogDirectory blocks every write to the SSD's file system.
 func (r *run) freezeLogDirectory(node string) func() {
-	directory, isFrozen := r.cluster.Dev.GetSSDDirectory(node), true
+	return r.freezeFileSystem(r.cluster.Dev.GetSSDDirectory(node))
+}
+
+func (r *run) freezeFileSystem(directory string) func() {
+	isFrozen := true
 	r.controlFileSystem(directory, freezeRequest, 0)
 	thaw := func() {
 		if isFrozen {
