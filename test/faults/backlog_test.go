@@ -99,7 +99,8 @@ func (r *run) swapBacklog(string) func() {
 	victims := r.crashWithBacklog()
 	swapDirectories := func() {
 		first, second := r.cluster.Dev.GetSSDDirectory(victims[0]), r.cluster.Dev.GetSSDDirectory(victims[1])
-		for directory, content := range map[string]string{first: r.copyDirectory(second), second: r.copyDirectory(first)} {
+		contents := map[string]string{first: r.copyDirectory(second), second: r.copyDirectory(first)}
+		for directory, content := range contents {
 			r.emptyDirectory(directory)
 			r.runProgram("cp", "-r", "--sparse=never", content+"/.", directory)
 			r.syncDisk(directory)
