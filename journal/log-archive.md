@@ -63,3 +63,16 @@ and no alert. A chain now has one key.
   the age reader returns `io.EOF` with a read that ends exactly at the end of the file, and Pebble takes that for a failure.
 - After `--until`, the usual copy back of newer uploads would repeat a mistaken overwrite. The command therefore prints
   `finish-restore --skip-copy-back` as the next step. That flag is superseded: [the index now records the kind of the restore](restore-copy-back.md).
+
+## Verification and cost
+
+- **Gaps.** The metadata nodes never wait for the archive, and keep 256 MiB of log. The command reads older entries from the segments on the data nodes.
+  That also bridges a restore. If those are deleted too, it starts again from a new checkpoint.
+- **Damage.** At its start and once a minute, the command verifies the newest checkpoint and the log after it. It reads the files that have changed, and
+  the others about once an hour. If one is damaged or missing, it logs the cause, writes a new checkpoint, and records no progress until that is complete.
+  It also writes an unreadable `archive.json` again. Damaged files expire once a later checkpoint is older than the retention.
+- **A new recovery key.** If `--encrypt-to` changes, the command starts again from a new checkpoint. Keep the former key for one period of retention.
+
+At 16,000 writes a second, the archive was at most 116 ms behind. It lowered the rate of the main job by 0.9% and raised its CPU time for each request by 1.3%,
+both with a standard error of 1.1%. These figures are from six runs of `scripts/bench-archive.sh 8 6` on a virtual machine with 32 cores, of which the servers had 16.
+They do not include a checkpoint in progress.

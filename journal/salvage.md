@@ -42,3 +42,9 @@ The recovery page said that a surviving member's disk is newer than any backup. 
 an object that had been acknowledged just before. Without a majority, the member does not apply the end of its log. Salvage returns those objects, and the page now says to copy the member before stopping it.
 
 Salvage left 30 of 80 objects of 8 MiB behind, because its 64 workers overfilled one data node's send queue. It now repeats such a read, and copied all 80 (1e6d047).
+
+## Names in the export
+
+If you restore the same backup again, their objects are exported in turn, to `salvaged-salvaged-BUCKET`.
+A name that would exceed 63 characters is shortened, and ends in a hash. User metadata whose names begin with `salvage-` gives each upload's
+time, original ETag and ACL. A client's own `salvage-NAME` becomes `salvage-user-NAME`.
