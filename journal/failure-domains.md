@@ -58,3 +58,31 @@ tenth of each disk free unless a partition has one copy left.
 
 A maintenance only keeps a node from becoming dead. When a partition is down to one copy, the leader declares one of its absent nodes dead, if possible one
 that is not in maintenance. Declaring the node in maintenance dead was the first idea: one failed disk shares partitions with 65 disks of the stopped zone, and all 65 would have been copied.
+
+## Conflicting and similar labels
+
+Rack names may repeat in different zones, but each machine needs a host name that is unique in the cluster. Nodes with the same
+host name count as one machine. If they differ in their zone or rack, the status warns, and placement uses the labels that most of them have.
+
+Such labels can also mean separate machines with one name, and the leader cannot tell. It assumes so if most names repeat like that, or if a zone or rack
+that the N copies need would disappear, unless just one disk differs from two or more. Placement then follows the zones and racks, so one host name can hold
+two copies, and the status stays `DEGRADED` until you correct the labels.
+
+Labels that look alike count as one domain, and the status names them. The comparison ignores case, accents, whitespace, punctuation,
+leading zeros and invisible characters, so `rack-1`, `Rack 01` and `rack-l` are the same rack. `r1-11` and `r11-1` are different.
+Any other mistyped label makes a domain of its own. The status names a zone of one host if another zone has three or more.
+
+## Placement after growth, with zones
+
+These are the planner's results when 3,000 equal nodes with 65,536 partitions grow by 10%. The new nodes' share is 9.1%.
+
+| Sizes of the zones | Bytes moved | Largest deviation from a share |
+|---|--:|--:|
+| 1:1:1 | 9.3% | 0.9% |
+| 1:1 | 9.3% | 0.9% |
+| 3:1 | 9.1% | 1.5% |
+| 2:2:1 | 9.3% | 1.2% |
+| 1:1:1:1:1 | 9.3% | 0.9% |
+| 3:1:1:1 | 9.3% | 1.7% |
+
+`go test ./internal/meta/planner -run Zone -v -zone-nodes 3000` prints them.

@@ -84,3 +84,17 @@ hour could cost every new object a zone. The status now says that uploads wait, 
 
 The test machine's kernel has no netem, so `test/zoneloss` carries the packets between three network namespaces through TUN devices. Each data node has about 7 millicores there,
 and the disks are in memory. The runs therefore show the cost of the protocol, and overstate that of handshakes. They say nothing about hard disks.
+
+## The resulting sequence
+
+1. A gateway whose call is late, and which has had no answer from that zone meanwhile, pings the zone. Until one of its nodes answers,
+   reads try it last and uploads wait without retrying (`photostore_gateway_domain_probes_total`, `photostore_gateway_held_writes`).
+2. After 0.16 s in which only other zones answer the pings, the gateway tells the leader. An election runs at the same time.
+3. The leader marks the zone's nodes as down, unless one of them has sent it a heartbeat in the last 0.4 s.
+4. It gives up to an eighth of the partitions a substitute in another zone. Every new object again has N copies, but in two zones,
+   and the status is `DEGRADED`.
+
+Substitutes copy no old data. When the zone returns, 80 of its nodes a second take their vnodes back, and copy only what was written without them.
+Each gets its usual share of the uploads from the start, and the substitutes keep the rest.
+A node that returns for the second time within a minute must first stay up for 10 s. A flapping zone thus keeps its substitutes, and
+its next failure pauses no upload.

@@ -37,3 +37,13 @@ The disks were idle, so this is the best case for locality. The behaviour on bus
 
 A complete copy in the receiver's zone is the only source that is asked first. In a rebalancing that is the donor, which was a last resort before. A retiring donor stays one,
 because a single disk would otherwise supply everything that it holds.
+
+## The resulting sources
+
+| Transfer | Source |
+|---|---|
+| A read, without [flash](../docs/flash.md) | The copy in the gateway's zone, unless another disk has a shorter queue |
+| A read below 256 KiB, with flash | The one node that caches the blob, in any zone |
+| A longer read, with flash | The copy in the gateway's zone if that disk is idle, and otherwise the node that caches the blob |
+| A rebalancing | The node that gives up the vnode, which is usually in the receiver's zone |
+| A repair or retirement | A verified copy in the receiver's zone if there is one, and otherwise all copies |
