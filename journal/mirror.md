@@ -68,3 +68,26 @@ At 2,000 it reached 5.4 s within 15 s, while the mirror used 1.3 of its 8 cores.
 - A full destination answers the probe, which is a listing, and fails every write with 503. Each failure added three rechecks, which failed and added three more.
   On a simulated clock, two changes became 3,883 tasks in an hour. Rechecks now follow the attempt that succeeds, and 429, 503 and 507 count as an outage (cc14087).
 - A delayed delete stored its due time, so nothing could send it earlier, and a planned failover brought a day of deleted photos back. It now stores the start of its delay.
+
+## The resulting responses to failures
+
+| Event | What the mirror does |
+|---|---|
+| The destination is down, full or overloaded | It keeps adding the changed keys to its queue, and sends their newest state afterwards |
+| A proxy answers in place of the destination, even with status 200 | It treats that as an outage. A write counts only with the expected ETag or document, or if a read shows it |
+| The destination refuses one object or bucket | It retries at growing intervals of up to 10 minutes, and continues with the others |
+| A write gets no definite answer | It sends the key's newest state, and compares the object again after 5 s, 1 minute and 20 minutes. The status counts these as pending rechecks |
+| The destination's bucket is removed or emptied | It notices that from a sample each minute, creates the bucket, and compares every object again |
+| The mirror restarts | It continues from its queue. If the queue is damaged, it refuses to start until you empty `--dir` |
+| The metadata nodes no longer have the log since its position. They keep 256 MiB, which is at most four minutes at 8,000 writes a second | It reads the missed changes from `--archive`. Without that, it compares every object again, beside the new changes |
+
+A comparison downloads a copy that may have missed an overwrite, because two bodies can be crafted to have the same ETag. A first start at a
+bucket that is not empty therefore downloads every copy.
+
+During a hold, the mirror compares every object and adds the missing ones, but replaces and deletes nothing. At a restored destination it
+adds only the objects that were uploaded after the hold began, since a client may have deleted the others there after a fail-over.
+
+The copy becomes private at once, because the object may have become private just before its delete. If you copy it back, set its ACL again.
+
+The delay runs on the monotonic clock of the mirror's host, so no step of a clock shortens it. The time in which the mirror is stopped
+counts, unless the host reboots. A new value also applies to the deletes that are waiting.
