@@ -141,3 +141,18 @@ A model that had written none of it read the blob store's changes since 4b5abb5.
 The crash test copied each segment in one step, and so never reached `mergeCopiedErasures`. It now interleaves erasure with short steps of compaction.
 A merged extent that is 100 bytes too long fails 57 of its 80 seeds, and a missing fsync of the directory fails 39. Without these mutations it passed 1,800 further seeds.
 Its file system has neither holes nor direct I/O, so it does not cover commits of several writes.
+
+## Summary, and the runs that followed
+
+Checked operations are those with a definite answer. In the runs of this table, no answer was wrong, and no object was lost. These runs used virtual machines, and builds that precede the last changes of release 0.3.0.
+
+| Run | Faults | Checked operations |
+|---|--:|--:|
+| `test/simulation`, 106,800 seeds | 2,589,045 | 18,027,114 |
+| Power losses under load, 17 of them on all hosts at once, followed by `fsck --deep` | 25 | 276,449 |
+
+A second check of that release ran 54,000 seeds, of which none failed, and 63 fault tests with 10,185,627 checked operations. Four of those tests failed.
+In one of them, `check-erased` cleared a member that still held the key. Independent tests of the release then found lost data and wrong answers that none
+of these checks had shown: [the journal](../journal/bugs/README.md) describes them. On 3db6a8b, which has most of their fixes, the simulation passed 20,000 seeds with 481,381 faults.
+On 1ac15ef, `scripts/run-faults.sh` passed seeds 1 to 4 on one machine: 12 tests with 427 faults and 1,575,181 checked operations.
+The latest [independent check](../journal/history-check-of-0.4.0.md) of release 0.4.0 found no violation in 24,608 requests under 48 faults; one of its 236 histories was inconclusive.
