@@ -43,7 +43,7 @@ A lasting load above what the slow disks can take has no such remedy, since even
 
 ## Simulation
 
-`test/churn` with the fleet and the command of `docs/sizing.md`, one seed.
+`test/churn` with the fleet of `docs/sizing.md` and [the command below](#five-simulated-years), one seed.
 
 | Variant | Spread while settled | Copied against the minimum | Load of a new disk |
 |---|--:|--:|--:|
@@ -88,3 +88,48 @@ Unequal racks of 1 GiB disks that were filled to 96% within seconds took every u
 ## The threshold
 
 With a threshold of 200 blobs for each node, a small cluster under load left and entered `settled` every few seconds, because chance alone exceeded 1.8%. It is now 500.
+
+## Five simulated years
+
+A simulation runs the real controller, planner and choice of partition against model disks that copy 30 MB/s. Each month 16 hosts join and the 14 oldest retire.
+New disks grow by 4 TB each year, the photos grow by 18%, and 1.5% of the disks fail. A rack is out every two months, alternately for 5 minutes and for 4 hours.
+Gateways avoid a disk of the oldest generation in 15% of their draws, and half of the first year's uploads are deleted at once. The table covers `-seed` 1 to 5, each of which takes about 50 minutes on one core:
+
+```sh
+go test ./test/churn -v -timeout 2h -years 5 -hosts 310 -partitions 65536 -failure-rate 0.015
+```
+
+| Result | Figure |
+|---|--:|
+| The emptiest and the fullest disk, against their shares, whenever the status was `settled` | 0.982 and 1.018 |
+| The fullest disk at any time. A join lowers all shares at once, and the copying takes days | 1.084 |
+| Bytes copied, against the minimum that the joins, retirements and failed disks require | 112 PB, or 1.032 to 1.035 times |
+| Recent photos on a new disk, against older disks of its size | At most 1.10 times |
+| Time in which some vnode lacked its third copy after 78 to 91 disk failures | 122 to 145 hours, and 70 to 72 minutes for the mean vnode |
+| The same during and after 30 rack outages | 130 to 157 hours |
+| Time in which some vnode had only one copy | None |
+
+## The spread on real processes
+
+`CASE=NAME scripts/measure-spread.sh` sends 12,000 uploads from 64 clients to twelve nodes, and compares the disks' own bytes with their shares. The first two rows
+are from three runs on the 32-core machine, the next five from two runs on 8 cores, and the last from one. No upload failed, and nothing was copied in the 10 s after `settled`.
+
+| `CASE` | What happens | Before the correction | When `settled` | Bytes copied |
+|---|---|--:|--:|--:|
+| `mixed_disks` | Six nodes have emulated hard disks, and six store in memory. Each upload has 500 KB | 0.02 to 2.16 | 0.989 to 1.011 | 48 to 49%, in 34 to 40 s |
+| `mass_deletes` | Three quarters of the objects are deleted (`--sizes 10KB:3,400KB:1`) | 0.89 to 1.14 | 0.994 to 1.007 | 5 to 12% |
+| `slow_node` | One disk is three times slower than a hard disk for half of the uploads (`--sizes 10KB-400KB` from here on) | 0.48 to 1.19 | 0.994 to 1.006 | 4% |
+| `slow_rack` | One rack of four is that slow | 0.39 to 1.31 | 0.991 to 1.014 | 14% |
+| `absent_node` | One node is down for half of the uploads | 0.49 to 1.16 | 0.992 to 1.005 | 4% |
+| `absent_rack` | One rack of four is down | 0.46 to 1.28 | 0.990 to 1.008 | 12% |
+| `weights` | The weights are from 1 to 5 | 0.94 to 1.03 | 0.987 to 1.009 | 0.3% |
+| `growth` | 30 nodes join 300 after such a rack outage (`DATA_NODES=300 UPLOADS=200000`, `--sizes 1KB-8KB`) | 0 to 1.11 | 0.993 to 1.006 | 9.0% for the join |
+
+The slow disks do not decide the PUT latency. In three alternating runs of `mixed_disks` on a quiet machine, the p99 was 50 to 66 ms at 2,200 to 2,900 uploads/s.
+Release 0.2.0 had 101 to 128 ms at 1,300 to 2,600 uploads/s. The slow disks must still store their share in the end, so they bound the rate that a fleet can sustain.
+
+In `new_disk`, a seventh hard disk joins while most reads go to the newest photos. Once it had its share, it was 0.93 to 1.03 times as busy as the others.
+During the copy, which takes its idle time, it was 1.22 to 1.35 times as busy, and the clients stayed within their limits.
+
+In `unequal_racks`, racks of 6, 3, 2 and 1 disks of 1 GiB report 9 GiB as usable, and took uploads for 96% of that in each of 30 runs. The cluster settled in 29 of them.
+In the other, the disks of the smaller racks had become full, and it had not settled after 100 s.

@@ -85,3 +85,19 @@ old generations and the blob rows of the new ones. Neither was built. Decoding a
 ## Related entries
 
 - [Cold starts of a large index](index-cold-starts.md)
+
+## Growth on one member
+
+One member with 8 cores, `--memory 2GiB` and 2.9 GB including the page cache served 12,000 lookups/s and 8,000 commits/s for two minutes, with the generator on the same machine.
+The largest index fills 80% of its disk's free space.
+
+| Objects | Index | Lookup p99 | Commit p99 | Disk reads a second | Reads for a uniform lookup | Disk writes | Process | Ready after a kill |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 10 million | 1.4 GB | 3 ms | 5 ms | 2,000 | 0.72 | 14 MB/s | 1.8 GB | 6.6 s |
+| 40 million | 5.7 GB | 8 ms | 16 ms | 6,300 | 0.91 | 14 MB/s | 1.8 GB | 6.9 s |
+| 140 million | 20 GB | 4 ms | 9 ms | 7,500 | 0.97 | 14 MB/s | 1.8 GB | 9.1 s |
+
+The host took 0.5 cores from the second run. Each start includes the 3 s for which a sole member waits for witnesses. The runs are too short for compactions to reach the last level:
+after 30 million commits, members wrote 60 to 85 MB/s at 16,000 commits/s.
+
+Beside that load, the lifecycle scan read 170,000 versions a second from the largest index. That is 3.3 hours for 2 billion versions, and 13 hours for 8 billion.

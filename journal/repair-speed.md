@@ -123,3 +123,33 @@ With 15,000 photos of a tenth of the size, 4 and 5% of the GETs missed during a 
 - With photos of 2 MB alone at 50 requests/s, each node received 18 to 29 MB/s in two runs, against 3 to 5 in release 0.2.0. The status named the dead node, and blamed no source.
 - A scrub that was due at 15 MB/s or more read 14 MB/s a disk at 225 requests/s, and 12 MB/s at 450. The GET p99 was 55 and 56 ms, in the hour in which the host was slow.
 - Clusters in which half of the data nodes and gateways ran release 0.1.0 or 0.2.0 repaired a lost node, and `fsck --deep` was clean.
+
+## Speed on hard disks
+
+These figures come from `scripts/bench-repair.sh loss --rate 225` and its other events, on six [emulated hard disks](../docs/bench.md#emulated-hard-disks) with the photo feed and no memory caches.
+Unless a row says otherwise, it has three runs of 14 to 22 s on virtual machines with 8 AMD EPYC cores. No request failed. The emulator wastes about a fifth of the idle time.
+A repair is slower if all blobs are small, because each then needs its own seek.
+
+| Event | Requests/s | MB/s to each receiver | Share of the idle time | GET p99, ms | PUT p99, ms |
+|---|--:|--:|--:|--:|--:|
+| A node is lost, on a machine with 32 cores | 225 | 18 to 20 | 84 to 85% | 41 to 42 | 203 to 214 |
+| A node is lost (six runs, the worst on a slow host) | 225 | 14 to 17 | 64 to 81% | 43 to 55 | 208 to 230 |
+| A node is lost, at half of the highest rate of five disks | 188 | 20 | 77 to 84% | 42 to 48 | 201 to 218 |
+| A node is lost beside a scrub and the compaction of churned segments, while the disks go from 73 to 82% full (`CHURN=1`) | 225 | 14 | 79 to 80% | 45 to 47 | 212 to 219 |
+| A node is lost, with the reordering profile (four runs) | 175 | 14 to 16 | 82 to 84% | 50 to 56 | 221 to 249 |
+| A node is lost, with hardly any clients (one run) | 5 | 31 | 83% | 47 | 160 |
+| A node retires (four runs, the worst on a slow host) | 225 | 13 to 20 | 60 to 82% | 41 to 61 | 207 to 259 |
+| A node joins | 225 | 59 to 68 | 80 to 81% | 35 to 37 | 172 to 187 |
+
+Behind a [flash cache](../docs/flash.md), the clients' writes keep the disks busy and leave less time for copies. The first three rows include the event itself.
+
+| Event | Flash | Requests/s | MB/s to each receiver | GET p99, ms | PUT p99, ms |
+|---|--:|--:|--:|--:|--:|
+| A node is lost, on a machine with 32 cores | 10% | 880 | About 6 | 37 to 39 | 183 to 214 |
+| A node joins | 10% | 880 | 25 to 33 | 35 to 41 | 152 to 161 |
+| A node is killed, and restarts after 3 s | 10% | 880 | | 40 to 43 | 187 to 218 |
+| A node is lost | 4% | 440 | 9 to 13 | 41 to 50 | 176 to 184 |
+| One of three racks is lost (two runs) | 10% | 440 | About 7 | 43 to 47 | 172 to 226 |
+
+With 8 cores, two of eight runs of the first row had a PUT p99 above the limit of 250 ms: 270 and 291 ms, on a slow host.
+Flash of 10% serves 97% of the GETs, and 86% after the loss of a rack, so each remaining disk then gets seven times as many reads.

@@ -70,3 +70,25 @@ A checksum that is named only in CompleteMultipartUpload could have been compute
 a hash and covers one algorithm, so the gateway reads the parts back in that rare case.
 
 After these changes 354 of the 447 cases of ceph/s3-tests pass. Three of the 12 gained come from running boto3 without its CRT signer.
+
+## Results of ceph/s3-tests
+
+354 of 447 cases pass at commit `5b39871` of [ceph/s3-tests](https://github.com/ceph/s3-tests), and 5 are skipped.
+In its configuration, one owner key plays every user, and each `user_id` and `display_name` is `photostore`.
+`api_name` is empty, and boto3 runs without its CRT signer, with which 5 cases fail before they send a request.
+
+```sh
+S3TEST_CONF=s3tests.conf pytest s3tests/functional/test_s3.py -k 'not object_lock' \
+  -m 'not fails_on_aws and not encryption and not bucket_logging and not sse_s3 and not bucket_encryption'
+```
+
+| Cases that do not pass | Cause |
+|--:|---|
+| 66 | A [refused](../docs/s3-compatibility.md#refused) feature, answered with 501 |
+| 14 | They need a second account or a tenant |
+| 2 | They expect `x-amz-delete-marker: false`. The header is sent only for a delete marker |
+| 2 | They expect `BucketAlreadyExists`, not `BucketAlreadyOwnedByYou`, for one's own bucket |
+| 1 | It lists a part twice in CompleteMultipartUpload, which gets `InvalidPartOrder` |
+| 1 | It expects a listing's `Prefix` unencoded under `encoding-type=url` |
+| 1 | It expects non-ASCII metadata to return in Latin-1. It returns in RFC 2047 form, as in S3 |
+| 1 | It expects 400 for a key that contains U+008A. Every UTF-8 key is valid |
