@@ -28,8 +28,12 @@ unsynced writes. Three new scenarios are in `test/faults`, and `scripts/run-faul
 | `ZoneFaults`, with a change to four replicas | 501, 502 | 0a5d2987 | 4 | Not checked | **Both failed:** `SAFE` with copies in two of three zones |
 | `ZoneFaults`, with three replicas | 503, 504 | 7ee1ea7d | 6 | 33,300 | Passed. None of 23,475 probe requests failed, and the slowest took 329 ms |
 
-**The gap is open, and its cause is unknown.** A retired node was wiped and joined again, and the log nodes changed. The hard disks froze 20 ms later. After 2.5 s, a power
-loss took every metadata disk and two of five SSDs. `restore --dry-run` said that no data node has entry 13937. The test had seen `recoverable` before the join, and did not ask again.
+**The gap came from a full tail file.** The hard disks froze 20 ms after a change of the log nodes. After 2.5 s, a power loss took every metadata disk and two of five SSDs, and
+`restore --dry-run` said that no data node has entry 13937. The first guess, the change of the log nodes, was wrong. The test's log directories of 16 MiB give a tail file 1,024 pages,
+and frozen disks take no segment, so the files overwrote their oldest frames as designed. With a freeze of 8 s, two of two runs had a gap, and neither of two runs with 160 MiB. The test now has that size.
+
+The experiment also showed a fault: the status still said `recoverable` after 8 s. The segmenter polled the tail files between its writes, and was waiting in one. A loop of its own now polls them.
+A segment could also go to the upload log, which would close this gap while the SSDs work. That was not tried.
 
 **Four replicas in three zones.** The planner limits each zone to two copies, and the status then expects only two zones. That contradicts the definition of `SAFE` in
 guarantees.md, and needs no fault. It has a known-bug test of its own, so the committed zone scenario keeps three replicas.

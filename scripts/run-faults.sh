@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs test/faults with every kind of fault, once for each seed, and prints the totals.
-# Usage: scripts/run-faults.sh OUTPUT_DIRECTORY FIRST_SEED LAST_SEED [TEST_FLAG...]
+# Usage: [FAULT_TESTS="TEST..."] scripts/run-faults.sh OUTPUT_DIRECTORY FIRST_SEED LAST_SEED [TEST_FLAG...]
 # It needs unshare, nsenter, ip and strace, and user namespaces or root.
 # A power loss drops unsynced writes only for root, with loop devices and mkfs.xfs.
 set -euo pipefail
@@ -36,11 +36,12 @@ run_test() {
 	echo "seed $seed of $test passed"
 }
 
+all_tests=(TestHistoryUnder{Disasters,Faults,LogDirectoryFaults,LogDirectoryBacklog,ZoneFaults,Confirmation}
+	TestRecoveryUnderFaults TestPartialFaults TestStatusUnderOverwrittenLogDirectoryTails)
 # Each test gets eight cores.
 max_running_count=$((($(nproc) + 7) / 8)) pids=() exit_status=0
 for seed in $(seq "$first_seed" "$last_seed"); do
-	for test in TestHistoryUnderDisasters TestRecoveryUnderFaults TestHistoryUnderFaults TestPartialFaults \
-		TestHistoryUnderLogDirectory{Faults,Backlog} TestHistoryUnderZoneFaults TestHistoryUnderConfirmation; do
+	for test in ${FAULT_TESTS:-${all_tests[*]}}; do
 		run_test "$seed" "$test" &
 		pids+=($!)
 		if ((${#pids[@]} == max_running_count)); then

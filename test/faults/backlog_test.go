@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,18 +12,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 	"photostore/test/history"
 )
 
-const backlogMetric = "photostore_upload_log_backlog_bytes"
+const (
+	backlogMetric = "photostore_upload_log_backlog_bytes"
+	// backlogLogBytes lets the tail files hold every frame while the frozen disks take no segment.
+	backlogLogBytes = 160 << 20
+)
 
 // TestHistoryUnderLogDirectoryBacklog damages the SSDs of N-1 nodes while only the SSDs hold the newest uploads.
 func TestHistoryUnderLogDirectoryBacklog(t *testing.T) {
 	if !*namespacesFlag || !*powerLossFlag {
 		t.Skip("scripts/run-faults.sh runs this test as root")
 	}
-	r := startRunWithoutLoad(t, harness.Options{DataNodeCount: 5, LogBytes: logDirectoryBytes})
+	r := startRunWithoutLoad(t, harness.Options{DataNodeCount: 5, LogBytes: backlogLogBytes})
 	r.startRecording(history.Config{})
 	faults := slices.DeleteFunc([]fault{
 		{name: "backlog-wiped", inject: (*run).wipeBacklog},
@@ -37,6 +43,25 @@ func TestHistoryUnderLogDirectoryBacklog(t *testing.T) {
 		r.runPlan([]plannedFault{{fault: faults[index], role: clusterRole}}, false)
 	}
 	r.finishRun()
+}
+
+// A tail file that fills while no disk takes a segment overwrites its oldest frames, so that deletes continue.
+func TestStatusUnderOverwrittenLogDirectoryTails(t *testing.T) {
+	if !*namespacesFlag || !*powerLossFlag {
+		t.Skip("scripts/run-faults.sh runs this test as root")
+	}
+	r := startRunWithoutLoad(t, harness.Options{DataNodeCount: 5, LogBytes: logDirectoryBytes})
+	r.startRecording(history.Config{})
+	r.prepareDisaster()
+	thaw := r.buildBacklog()
+	r.cluster.WaitForStatus(func(status *statusapi.Status) error {
+		if status.IsRecoverable || !status.HasRecoveryGap {
+			return errors.New("the status shows no gap")
+		}
+		return nil
+	})
+	thaw()
+	r.cluster.WaitUntilRecoverable()
 }
 
 // buildBacklog blocks the writes to every hard disk, and returns once uploads were acknowledged from the SSDs alone.

@@ -1,5 +1,5 @@
 // Package faults_test runs a seeded schedule of faults against real processes under load, and checks
-// the recorded history. docs/guarantees.md describes the faults and the checks.
+// the recorded history. test/README.md describes the faults and the checks.
 package faults_test
 
 import (

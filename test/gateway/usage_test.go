@@ -54,7 +54,8 @@ func TestSlowRequestIsLoggedWithItsPhasesAndItsDataNode(t *testing.T) {
 	require.NoError(t, cluster.Dev.UpdateLayout(func(layout *devcluster.Layout) error {
 		for _, node := range layout.Nodes {
 			if node.Name == "data-1" {
-				layout.Options.Arguments[node.Name] = harness.DelayNode(t, node.Role, node.Address, 260*time.Millisecond)
+				const delay = 260 * time.Millisecond
+				layout.Options.Arguments[node.Name] = harness.DelayNode(t, node.Role, node.Address, delay)
 			}
 		}
 		return nil

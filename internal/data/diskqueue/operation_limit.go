@@ -10,7 +10,7 @@ const (
 	limitPeriodCount     = 3
 	rateToleranceDivisor = 10
 	minPeriodOperations  = 8
-	// limitLifetime bounds the effect of a limit that was lifted. Measuring it again delays the reads of about a second.
+	// limitLifetime bounds the effect of a limit that was lifted. Measuring it again delays reads for a second.
 	limitLifetime = 5 * time.Minute
 	// usedLimitPercent leaves room for bursts of reads.
 	usedLimitPercent = 75

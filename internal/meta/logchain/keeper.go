@@ -49,13 +49,16 @@ type KeeperConfig struct {
 type Keeper struct {
 	KeeperConfig
 	warnings rate.Sometimes
-	// segmentWakeups has a token when a checkpoint awaits its segment.
+	// segmentWakeups has a token when a checkpoint or a filling tail file awaits a segment.
 	segmentWakeups chan struct{}
 	// restartIndex, unless zero, is that of the entry after which the next segment begins, because the earlier ones
 	// were not stored or are lost.
 	restartIndex atomic.Uint64
 	// coveredUntil is a cluster time, in milliseconds, before which no entry belongs to a future segment, or zero.
 	coveredUntil atomic.Int64
+	// fillingEnd, unless zero, is the first index after a segment whose later entries have filled maxUncoveredShare of
+	// a tail file.
+	fillingEnd atomic.Uint64
 	// lacksEntries is set while an entry after the newest segment is known to be in no tail file.
 	lacksEntries atomic.Bool
 	// lacksBlob is set while a blob of a segment or checkpoint is known to have no copy.
@@ -84,6 +87,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { k.repeatStep(ctx, "segment", k.segmentWakeups, newSegmenter(k).runStep) })
 	workers.Go(func() { k.repeatStep(ctx, "checkpoint", nil, new(checkpointer{Keeper: k}).runStep) })
+	workers.Go(func() { k.repeatStep(ctx, "frame", nil, k.watchTails) })
 	workers.Wait()
 }
 

@@ -49,7 +49,7 @@ func (s *segmenter) runStep(ctx context.Context) error {
 		}
 	}
 	downNodes := s.listDownLogNodes()
-	if s.isSegmentDue(ctx, downNodes) && s.hasWritablePartition() {
+	if s.isSegmentDue(downNodes) && s.hasWritablePartition() {
 		_, startedAt := s.Index.GetAppliedTime()
 		if err := s.writeSegments(ctx); err != nil {
 			return err
@@ -94,39 +94,14 @@ func (s *segmenter) listDownLogNodes() (down []recoverylog.TailID) {
 }
 
 // isSegmentDue is also true when the frames have lost a copy, since nothing repairs a tail file.
-func (s *segmenter) isSegmentDue(ctx context.Context, downNodes []recoverylog.TailID) bool {
+func (s *segmenter) isSegmentDue(downNodes []recoverylog.TailID) bool {
 	chain := s.Index.GetRecoveryChain()
 	logNodes, _ := s.Index.GetLogNodes()
-	share := s.pollUncoveredShare(ctx, logNodes.Current, chain.Newest)
-	if share >= 1 {
-		s.lacksEntries.Store(true)
-	}
+	isFilling := s.fillingEnd.Load() == chain.Newest.Last.Index+1
 	hasLostCopy := uint64(logNodes.ChangedAt) > chain.Newest.Last.Index ||
 		slices.ContainsFunc(downNodes, func(id recoverylog.TailID) bool { return !slices.Contains(s.downNodes, id) })
-	return share >= maxUncoveredShare || time.Since(s.cutAt) >= s.MaxSegmentAge || s.lacksEntries.Load() ||
+	return isFilling || time.Since(s.cutAt) >= s.MaxSegmentAge || s.lacksEntries.Load() ||
 		chain.Complete.ID != chain.Linked.ID || (hasLostCopy && chain.Linked.ID != 0)
-}
-
-// pollUncoveredShare returns the greatest wire.TailState.UncoveredShare of the log nodes that know of newest.
-func (s *segmenter) pollUncoveredShare(
-	ctx context.Context, logNodes recoverylog.NodeSet, newest recoverylog.SegmentRef,
-) (share float64) {
-	ctx, cancel := context.WithTimeout(ctx, tailPollTimeout)
-	defer cancel()
-	reader := s.newReader()
-	reader.Disks = slices.DeleteFunc(reader.Disks, func(disk Disk) bool {
-		return !slices.ContainsFunc(logNodes.Nodes, func(node recoverylog.Node) bool { return node.Disk == disk.ID })
-	})
-	for _, state := range reader.readTailStates(ctx, s.Index.GetState().Cluster) {
-		if state.Newest != nil && state.Newest.NewestSegment.Last == newest.Last {
-			share = max(share, state.UncoveredShare)
-		}
-	}
-	return share
-}
-
-func (s *segmenter) newReader() *Reader {
-	return NewReader(s.Client.GetTransport(), s.Index.GetMap(), s.Index.ListDataKeys())
 }
 
 func (s *segmenter) writeSegments(ctx context.Context) error {

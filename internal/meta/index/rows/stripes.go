@@ -38,7 +38,8 @@ func encodeGroupPrefix(group model.GroupID) []byte {
 // EncodeStripeKey returns the key in TableStripe of a stripe or of one of its fragments. The stripes of a group have
 // the order of their fragments in each slot.
 func EncodeStripeKey(id model.BlobID) []byte {
-	return append(binary.BigEndian.AppendUint32(encodeGroupPrefix(id.GetGroup()), uint32(id.GetGeneration())), id[8:]...)
+	key := binary.BigEndian.AppendUint32(encodeGroupPrefix(id.GetGroup()), uint32(id.GetGeneration()))
+	return append(key, id[8:]...)
 }
 
 // EncodeLocationKey returns a key of TableLocation.
