@@ -67,6 +67,9 @@ The same benchmark computes what a cache would save that knew the probability of
 
 A priority queue as in RIPQ was therefore not built. In `zipf` a real cache must first learn which photos are popular.
 
+With lognormal sizes and a cache of only 32 MB, the misses took 39% of an emulated disk's time, where the ideal is 32%. Each size class keeps its newest blob, and the largest then fill a third of such a cache.
+Refusing blobs above 1/16 of the cache saved 2 points in a trace, about 1 at 80 MB, and nothing at 1.2 GB. It was not kept, because no real cache is that small.
+
 ## The gateway defeated the cache
 
 The first cluster run hit in 85% of the lookups, far below the trace's figure. A miss takes longer than the hedge delay, which made the node suspect. Its hits then went to

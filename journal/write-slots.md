@@ -51,7 +51,16 @@ One run or two of 45 s measured each change by its absence, on emulated disks, w
 | Slots of 80 ms | 59, 63 | 315, 328 | 11.7 |
 | Slots of 120 ms | 51, 59 | 303, 336 | 10.0 |
 
-[The manual](../docs/performance.md#the-main-job-on-hard-disks) has the result.
+These runs also had the early writes, and commits that yielded to no read. The version that was kept has neither. It ran for 40 s on five cores, beside three other clusters, and is compared here with its predecessor (85065e5c):
+
+| Requests/s | Before: GET p99, PUT p50, PUT p99, disks busy (one run) | After: GET p99 | PUT p50 | PUT p99 | Disks busy |
+|--:|---|---|---|---|--:|
+| 350 | 49, 181, 285, 78% | 47; 44 | 158; 156 | 251; 249 | 65% |
+| 400 | 55, 202, 299, 85% | 52; 50; 50 | 167; 167; 166 | 307; 305; 305 | 72% |
+| 450 | Not run | 55; 54; 55 | 185; 180; 177 | 315; 309; 301 | 78% |
+
+The disks do 13 points less work, but the limits hold only up to about 350 requests/s, so the goal of 450 is missed. The PUT p99 is higher than in the table above, although the machine was less crowded.
+Dropping the early writes was therefore probably wrong, and they are the first thing to try again. The nodes also moved 21 to 134 MB to even out their bytes in these runs, against 19 and 42 MB before.
 
 ## What was not obvious
 
