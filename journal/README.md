@@ -30,6 +30,9 @@ not made for speed, and one under "Source" that the code no longer exists.
 | [The replica count](replica-count.md) | N stays the guaranteed count, and partitions gain and lose owners by ordinary moves. | - | `cluster/ring` |
 | [Erasure coding](erasure-coding.md) | Stripes of whole blobs, in which each slot is a partition. Only the ring and the index's rules are built. | - | `cluster/stripecode` |
 | [The upload log](upload-log.md) | A replica is acknowledged from the SSD, and reaches the hard disk in large writes that yield to reads. | The median PUT falls from about 190 ms to under 20 ms. | `data/blobstore` |
+| [Write slots](write-slots.md) | Gateways write to half of the busy hard disks at a time. | At 450 requests/s, the disks are 79% busy instead of 90%, with the paced frames. | `gateway/dataclient` |
+| [MD5 in vector lanes](md5-lanes.md) | Up to eight uploads share a core, and sealing runs beside the hash. | Together they halve a gateway's user time for a PUT of 2 MiB. | `base/md5lanes` |
+| [Settings of the runtime](runtime-settings.md) | Only huge pages for the code are kept. Profile-guided optimization gains nothing. | 2% of the CPU time. | `base/hugepages` |
 | [Secrets at run time](secret-reload.md) | Processes follow the secret file, and a read-only credential is a second certificate of the same secret. | - | `cluster/rpc` |
 | [Keys at a foreign store](mirror-foreign-keys.md) | The mirror tests a store before it trusts it with a form of key. | - | `ops/mirror` |
 | [Simulating the recovery log](simulated-recovery.md) | The simulation runs the production core, and a restore is an ordinary fault. | - | `test/simulation` |

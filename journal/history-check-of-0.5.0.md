@@ -50,3 +50,11 @@ These ran once on 0a5d2987:
 
 Two zones, a restore with a dead zone and further dead disks, an old member's disk after two restores, `check-erased` with a backlog, the console with the read-only
 credential, and fair shares under saturation. The upgrade under load and `TestHistoryUnderLogDirectoryFaults` were not repeated.
+
+## Repeated on 88522347
+
+With seed 701, the scenarios `ZoneFaults`, `Confirmation`, `ReplicaChanges`, `LogDirectoryFaults` and `LogDirectoryBacklog` passed, with 47 faults and 244,931 checked operations. So did the upgrade under load,
+the upgrade on full disks and the secret's rotation.
+
+`Disasters` failed. A former group returned on its old disks after two restores, with zone 1 dead, and zone 3 had been dead during both restores. The group refused every request, which is right. But for two minutes its status
+asked for the silent nodes or for `member confirm`, and never named the restore. The cause was not investigated, and the history of that run was not checked. It is a known issue.

@@ -19,3 +19,22 @@ They leave 3% at the median, and traces of the disks show where it goes:
 About one of the extra writes is probably the data node's own witness, which used to share its write with a round. It cannot simply go, because a restore
 [relies on it](bugs/restore-trusted-only-the-tail-files.md) to notice rolled-back log directories. Writing it only on nodes whose tail is on another device was not tried.
 Each frame also goes to one spare node, as each witness did. Dropping it relieved the disks and [made the slowest PUTs slower](recovery-log.md).
+
+## Hard disks before the upload log and the write slots
+
+Three alternating runs on the same machine, with only the recovery log in the log directory.
+
+| Photos (`scripts/bench-hard-disks.sh`) | Measure, ms | 0.4.0 | 0.5.0 |
+|---|---|---|---|
+| No SSD, `--rate 300 --duration 30s` | GET p99 | 38; 37; 37 | 39; 38; 38 |
+| | PUT p50 | 157; 159; 161 | 164; 165; 163 |
+| | PUT p99 | 230; 223; 225 | 237; 225; 237 |
+| `FLASH_PERCENT=15 LOG_SIZE_MIB=256`, `--rate 900 --variation 0.1` | GET p99 | 35; 34; 34 | 31; 33; 30 |
+| | PUT p50 | 154; 150; 153 | 75; 75; 72 |
+| | PUT p99 | 233; 223; 227 | 131; 140; 126 |
+
+Release 0.4.0 has no log directory. Without one, a PUT of this release is about 3% slower, and each disk makes about 1.5 more small writes a second.
+
+## Small objects after the upload log
+
+A search for the highest rate on 526383dc gave 93,629 and 86,274 requests/s, and one on 0.4.0 gave 79,395. A time limit of 55 s ended the three other searches, so no difference is established.
