@@ -141,6 +141,7 @@ func openQueue(directory string, logger *slog.Logger) (*queue, error) {
 		return nil, err
 	}
 	options := &pebble.Options{FS: vfs.Default, Logger: pebblelog.Logger{Target: logger, Database: "queue"}}
+	options.Levels[0].BlockSize = queueBlockBytes
 	databaseDirectory := filepath.Join(directory, "queue")
 	eraser := pebblewipe.Configure(options, databaseDirectory)
 	database, chain, err := pebblecheck.Open(databaseDirectory, options, []byte{rowChain})
@@ -349,3 +350,6 @@ func (q *queue) readDueTasks(selected lane, start []byte, maxCount int) (tasks [
 	}
 	return tasks, nil
 }
+
+// queueBlockBytes is zero for the default of Pebble. Every level inherits it, and only tests change it.
+var queueBlockBytes int
