@@ -161,3 +161,15 @@ one of 512 has 55 to 61 ms at 14,900. That is the time in the cluster alone, to 
 - [An adaptive request limit](adaptive-request-limit.md)
 - [The cost of refusals](refusal-pacing.md)
 - [Growing the descriptor table at the start](descriptor-table.md)
+
+## The resource of a refusal
+
+`photostore_gateway_refused_requests_total` names the access key and the exhausted `resource`:
+
+| `resource` | What was exhausted |
+|---|---|
+| `reads`, `writes` | `--max-requests` |
+| `memory` | `--transfer-memory` |
+| `link`, `cpu` | The gateway's network link, or its cores |
+| `index` | The number of concurrent listings and bulk deletes |
+| `share`, `limit` | An access key's fair share, or [its limit](../docs/access.md#limit-an-access-key) |

@@ -1,7 +1,7 @@
 # The serial path of a commit
 
 **Superseded in part:** the segments, decoding once and the table write buffer [were deleted](index-packages.md#deleted-mechanisms), and the sorted writes were
-[measured alone](sorted-writes.md).
+[measured alone](sorted-writes.md). Apply is now [a pipeline](metadata-time.md#changes).
 
 ## Problem
 

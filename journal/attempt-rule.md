@@ -75,3 +75,44 @@ With versioning the response to the tagging names the old version, so the 503 st
 | `TestAPI/OneConcurrentCreationSucceeds` | A delayed write conflicted before its condition was evaluated, and got 503 | A write that fails undoes nothing, so the index now prefers the 412 |
 | `TestPassesOverloadOnWithoutRepeatedWrites` | Slow refusals were hedged, and the hedges went on after the second refusal | They stop there. The test has a simulated clock and an exact count |
 | `TestSlowTransfersOfMoreThanTheMemoryBudgetAllSucceed` | Its only replica shared a disk with 480 MB of the gateway's spool | Its nodes store on a `tmpfs` where one has room |
+
+## Whose forwarded address counts
+
+The rule took the first address of `X-Forwarded-For` from any peer. A holder of the same credentials could thus pose as another host, and a client that varied the header escaped the rule.
+
+| Option | Outcome |
+|---|---|
+| Trust only `--trusted-proxy` | Rejected. A deployment of 0.4.0 lists none. A write that one proxy holds and its retry through another would be two clients', and all hosts behind a proxy would be one |
+| Trust only the listed proxies once there is a list, and otherwise every peer (chosen) | The scheme in `Location` follows the same rule. No access depends on either use, and policies never trust an unlisted peer |
+
+## The three rules in full
+
+1. **The connection is closed.** The gateway drops the write. A client must therefore not half-close its connection.
+2. **The store has delayed the write by more than 250 ms.** The write gets 503 if it would undo a request that arrived after those 250 ms and
+   changed the same key, part or bucket setting, or deleted the bucket. The time in which the client is still sending does not count. A pause of the gateway counts,
+   and so do the duration of a copy and the processing of an upload's last 80 MiB, which socket buffers can hold.
+3. **The signature shows that the client has sent a later request.** A client is an access key at one address, which is that of the connection or [a forwarded one](#whose-forwarded-address-counts).
+   The write gets 503 in these cases:
+   - The client has changed the key with a request that it signed at least 2 s later.
+   - A later attempt of the same SDK call has arrived.
+   - An identical retry arrived over 1.25 s earlier, and the key has changed since.
+
+   Until an [upgrade](../docs/upgrade.md) has raised the format, only the first case applies, and a new metadata leader forgets the earlier signing times.
+
+The refused write has had no effect, and SDKs repeat it by themselves. `photostore_delayed_commit_conflicts_total` counts these refusals.
+
+A PUT or copy that writes more than 8 MiB can take 250 ms without any fault. If another request overtakes it, the store therefore orders it just before that request instead of refusing it.
+After a later write or delete, it becomes a noncurrent version, or is discarded in a bucket without versioning. After a later change of tags or ACL, the object keeps that change.
+
+### Writes that get 503 although their client waits
+
+In each of these cases the gateway receives the same bytes as from a client that has given up. Keep the SDK's retries on.
+
+| Case | Why it cannot succeed |
+|---|---|
+| A large write is overtaken, and somebody sees that it is absent: by a conditional write, a listing of versions, `bucket list`, or a read after a change of tags or ACL. With versioning enabled, the response to that change shows it too | The write can then neither precede nor follow the later request |
+| A large write is overtaken, and a [notification rule](../docs/events.md) matches its key | The later request's event may have been sent already |
+| A fault delays a smaller write, and its key changes meanwhile | Nothing proves that it began before that change |
+| A write waits for an election or for a reboot of the metadata hosts, and its key or bucket changed just before | Only a wall clock could order the two, and a wrong one would lose data. Writes that wait for a suspended gateway host always get 503 |
+| A connection pipelines writes until its receive window is full, and another one changes their key or bucket | The gateway cannot tell how long they have waited at the sender. Send one request at a time on a connection |
+| Hosts share an access key and an address, and their clocks differ by more than a second, or by 250 ms if both send the same write | The slower host's write after the other's looks like a delayed one. Synchronize the clocks, or give each host its own key |

@@ -30,7 +30,7 @@ and is compressed again in each compaction. That made 15% in large batches.
 Two options were not built. A record without the key would be a fifth of the size, but its reader must join it with the Raft log, which ties a backlog to that log's 256 MiB.
 A ring in memory costs no write, but does not survive a restart.
 
-There are therefore two logs with one encoding. Destroyed versions are always recorded in buckets with versioning, because undo needs them. All changes are recorded only for a bucket with a subscriber.
+Only destroyed versions are therefore recorded, in buckets with versioning, because undo needs them. A second log had all changes of a bucket with a subscriber, until [the queues of events](event-delivery.md) replaced it.
 In five further alternating runs under more load, the medians of release 0.4.0 and this design were 13.6 and 13.5 µs in batches of 256, and 20.2 and 20.7 µs in batches of 4.
 A delete by ID, which writes the record, took 48.8 and 49.6 µs. The runs of one build differed by up to 60%, so only a large cost would have shown.
 

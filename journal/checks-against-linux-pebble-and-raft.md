@@ -95,3 +95,26 @@ The source was `Certificate.Verify` in Go's `crypto/x509`. The other rows are fr
 | A reader cannot act as a server, or call through a relay | Holds. `RootCAs` has no reader certificate, and `rpc.relay` has no `RestrictReadOnly` |
 | The settings, buckets and objects that a reader may query hold no secret key | Holds for their present fields. A reader does see names, attributes, policies and the IDs of access keys |
 | A handshake that overlaps the removal of its secret is disconnected | Holds. `context.AfterFunc` runs for a context that has ended. It does so on another goroutine, so a request at that instant may still be served |
+
+## The last changes of 0.5.0, and the other libraries
+
+A model that had written none of the code made these checks. It found no mismatch. Only the first row was tested, and the others are from reading.
+
+| The code assumes | Result |
+|---|---|
+| The layouts of `base/codec` give and accept what fxamacker/cbor 2.10.0 does | Holds for 331 exported struct types of the messages and records. Each had 300 random values, which were decoded intact and with eight damaged forms, over zero and over filled targets: 99,300 encodings, and 991,240 decodings of which half were refused. The test was repeated once single parts went to the library |
+| etcd raft 3.7.0 hands out only stable entries for applying, and none during a snapshot | Holds with `AsyncStorageWrites`: `applyUnstableEntries` and `nextCommittedEnts` |
+| An append task has a term only if the hard state has changed, and its responses may follow the sync | Holds: `newStorageAppendMsg`. `MustSync` is computed in this mode too |
+| No apply overlaps the installation of a snapshot, although applying is now a pipeline | Holds. The core counts a task until its third stage, and passes an offer to Raft only at a count of zero |
+| A heartbeat's response may be dropped without losing a read | Holds. In 3.7.0 its context is a counter, and a later response confirms all earlier reads |
+| An indexed batch over Pebble shows a predecessor's writes, whether or not they are stored meanwhile | Holds, since it repeats them in order. No transaction deletes a range of the two tables that are prefetched |
+| `tableread` hides exactly the entries that a range deletion covers | Holds: only those with a lower sequence number. It would miss one in an ingested table, whose numbers are zero in the file, but only the bulk load ingests |
+| The first eight bytes of a separator decide a comparison unless they are equal | Holds, since the padding with zeros keeps the order |
+| franz-go 1.22.6 waits for all in-sync replicas, and keeps the records of a key in order | Holds by its defaults. A canceled record fails all buffered ones of its partition, and `Close` answers those in flight |
+| go-oidc 3.22.0 checks the signature before any claim, and contacts no address from a token | Holds. It refuses a token without `exp` or a role without an audience, and allows five minutes for `nbf`. `StaticKeySet` fails on a key type that it lacks, and `parseKeySet` passes only public keys |
+| parquet-go 0.34.3 writes files that other programs read | Only DuckDB [was tried](quotas-and-inventory.md). The library's defaults are data pages of version 2 and `DELTA_LENGTH_BYTE_ARRAY`, which a reader must support. Keys are valid UTF-8, as a `STRING` column requires |
+| A tail file that leaves its SSD is durable with its marker before it answers* | Holds. The file is synced and renamed, the marker is created before the sync of the directory, and its content is synced then |
+| `O_DIRECT` may be set with `F_SETFL` on the upload log's descriptor, and a missing `fallocate` is harmless* | Holds. `EOPNOTSUPP` matches `errors.ErrUnsupported` |
+
+`pebblewipe`, `keycolumns` and the calls of reedsolomon were read again, but not the libraries' side of them, which the rows above and [the history check](history-check-of-0.5.0.md) cover.
+No Kafka broker and no Linux source were used.

@@ -54,3 +54,34 @@ The slowdown applies only while the time is ahead of both the members and the la
 | All members and the gateway 10 minutes fast | 10 minutes, also after their correction. `status` showed it, `undo` and `check-erased` refused, and `clock set` ended it |
 
 The polls of the data hosts, the history of the members' readings, the gateways' copy of their clocks and the attribute rules for inverted dates are deleted. The rules of formats 1 to 4 stay for replay.
+
+## The rules for wrong clocks in full
+
+The cluster time runs on the leader's monotonic clock. It steps forward only as far as both a majority of the metadata nodes and a gateway
+or an admin command show. While it is ahead of them, it runs 0.1% slow. After an election or a stop of the cluster, it steps to the metadata nodes' time.
+If that step exceeds 15 minutes, it waits for a write whose gateway agrees, or for an hour without writes. Lifecycle rules pause until then.
+
+A write gets 503 if its gateway disagrees with such a step, or if the gateway's clock is more than a day ahead of the metadata nodes'.
+The error names both times. Correct the wrong clocks, and the writes succeed again.
+
+The command fails unless the metadata nodes' clocks agree with that of its own host. Existing versions keep their dates, so a key's next version can have an
+earlier `Last-Modified` than the one before. Conditional requests still notice that change, except for a key that was deleted before the command and is uploaded again.
+
+A time that has now occurred twice means its second occurrence. `undo` reports a key as `unknown` if it cannot tell on which side of the command
+its tags or its ACL changed. For a time at which the cluster time may have been wrong, it needs `--ignore-clock`.
+
+An expiry cannot be undone, so lifecycle rules use a time that a majority of the metadata nodes has reached. It gains on their running time
+only as far as a gateway's clock agrees. One host's wrong clock therefore expires nothing early.
+
+A sole metadata node may share its host with the gateway, and it cannot tell a corrected clock from one that has just become fast. After a stop or a forward
+step of its clock, its rules are therefore late by that length, and catch up by 10% of its running time. `photostore status` reports a lag of more than a day.
+`photostore clock set` ends the lag for rules with a date.
+
+- Two readings do not show which clock is wrong. If only two metadata nodes run, and one of them and a gateway are both fast, the cluster time follows them.
+- If a majority of the metadata nodes is slow when the cluster starts, writes are dated early by that error, which is at most a day.
+- Versions from before release 0.5.0 have the dates of their gateways' clocks. An `undo` to such a time relies on those dates.
+
+## Further cases and limits
+
+- With a sole metadata node, lifecycle rules run late after each stop by its length, and catch up by 10% of the running time.
+- After `clock set`, a time that has occurred twice means its second occurrence.

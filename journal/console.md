@@ -48,3 +48,7 @@ moves the page under a resting pointer, which changed the selected node just as 
 At first only the leader kept the progress bar's total, so an election reset a retirement of hours to "0 done". A field in the map
 would raise its epoch and send it to every node. The total is a setting instead, which the leader commits within 0.5 s when it changes.
 It changes when work is added or the last vnode is done, and not with each vnode. A new leader subtracts what its own plan has left.
+
+## Further cases and limits
+
+- Each cell is a data node, and its bar is the used part of the disk. A node is marked `+` while it copies, `−` while it retires, `○` once it is retired, `!` if it is slow or full, and `×` if it is down.

@@ -67,3 +67,10 @@ sent the request, and did not wait until the gateway had stopped. Each flaw was 
 | SIGSTOP arrives 30 ms late | Another failure: the client gets its answer before it gives up |
 
 So the test's own delay explains the failure, although the run left no timers that would prove it. The test now logs HAProxy's.
+
+## What remains behind HAProxy
+
+HAProxy forwards a request some milliseconds before the close that follows it, and cannot confirm a write. After a pause of HAProxy
+of 1.5 s or more, the gateway waits 200 ms for that close. After a shorter pause, a pause that begins during the request, or a later close,
+an abandoned write can undo a later one, unless its [signature shows the delay](../docs/gateways.md).
+No gateway can prevent that, since it has received the same bytes as from a client that still waits. Use nginx or `If-Match` if that matters.

@@ -55,3 +55,10 @@ Let X be a set of at least N data nodes that a restore must do without, such as 
 The disks of Y are equal in both, so a restore acts alike in both. It must succeed in A, and so it ends early in B. The same holds if X consists of nodes that joined after t,
 or has fewer than N nodes and the log moved by `member confirm`, or is a write quorum of the new set and failed before any other node had its next heartbeat. Only a weaker P6, or a wait for X, would close this. If a node of X or a gateway of that time
 returns later, its witness fences the restored group.
+
+## When the log has a gap
+
+The restore tolerates the loss of fewer data nodes than there are replicas, or of one of three or more failure domains. A cluster of three data nodes needs two.
+Beyond that, it may report a gap in the log. A domain that was away for longer than the repair delay counts as lost until a few seconds after its return.
+A gap also opens if the data disks store nothing for so long that a log node's file fills, because it then overwrites its oldest entries so that deletes continue.
+The default size lasts for at most 65,000 commits. The status says that the index is not recoverable until the disks work again.

@@ -1,6 +1,6 @@
 # Erasure coding
 
-This entry is the design. The last section says which parts are built.
+This entry is the design. [stripe-encoder.md](stripe-encoder.md) has what the planner, the encoder and the simulation added to it.
 
 ## Problem
 
@@ -128,7 +128,7 @@ A stripe with over 10% of padding leaves its members in `Q`, so that better neig
 
 ### Transition and rewrite
 
-1. The leader sweeps `Q`. It takes neighbours whose padding is at most 3%. It accepts more for a transition or rewrite that has waited for an hour, or after `cold scan`, but never codes replicas into more bytes than they have.
+1. The leader sweeps `Q`. It takes neighbours whose padding is at most 3%. It accepts more for a transition or rewrite that has waited for an hour or four grace periods, or after `cold scan`, but never codes replicas into more bytes than they have.
    Such a stripe takes no blob that is queued only for padding. That would damage another stripe, whose rewrite would damage the next.
 2. A data node asks the leader for work, and gets up to 16 stripes for one group: the emptiest of the present code whose owners are all up, and whose redundancy is as planned. The leader keeps the lease in memory only. A duplicate fails at its commit.
 3. The node reads the members as a repair does, from a replica or a stripe, and checks their CRCs. It encodes them, and checks that the parity gives the members back.
@@ -143,7 +143,7 @@ The gateway asks a member for the location of a blob whose version has a coded c
 After a miss the gateway asks again through a linearizable read. A healthy read is one ordinary read of the fragment, whole or in part.
 
 If that fails or is late, the gateway reads the same range of as many other fragments as the code has data, and decodes it. The blob's own tags verify the result (I7). It prefers the local zone and idle disks, and
-hedges at most once and only within a budget, because a hedge costs seven reads. A third of the coded reads are local to a gateway's zone.
+hedges a busy disk only within a budget, because a hedge costs seven reads. A third of the coded reads are local to a gateway's zone. [Coded reads](coded-reads.md) has the details and the measurements.
 
 ### Repair, moves and spread
 
@@ -160,12 +160,10 @@ Each new owner decodes for itself, so the loss of a zone reads 28 fragments for 
   The owners must survive as many node failures as N replicas.
 - **I2** A blob's ID never returns to `b` once it is in `O`. A stripe leaves `T` only through the pending deletions, so it never returns either.
 - **I3** A slot's former owners are released only when its owner is live and has confirmed. A blob's replicas, or its former stripe, are released only by the commit of a stripe that holds it.
-- **I5** Unchanged, with one verified copy in place of N for a slot. A fragment counts as indexed while its stripe is, even if its member is deleted, because the other members need it.
+- **I5** A slot needs one verified copy in place of N, and a group that survives N − 1 node failures. A fragment counts as indexed while its stripe is, even if its member is deleted, because the other members need it.
 - **P5** Coding, rewriting, repair and rebalancing never leave a blob able to survive fewer node failures than N replicas.
 - **SAFE** also requires that every slot has a verified copy on a node that is up, and that every group survives what its plan promises, and N − 1 node failures. `ring.Map.MeasureGroupRedundancy` computes that from the slots' evidence.
   The status is `UNAVAILABLE` if a group has fewer verified slots than its code has data.
-
-Planted bugs for the simulation: a stripe that is accepted without one acknowledgement, a deleted member's fragment that is purged before its stripe, a stripe that is accepted with a purged member, and a reconstruction that is not checked.
 
 ### Erasure
 
@@ -179,12 +177,12 @@ A deleted photo's stripe is rewritten within 24 hours of its purge while any gro
 | Shared blobs and undo | They share blob IDs, so they need nothing. An undo keeps the class. A copy from a coded class to `STANDARD` writes the bytes, which is also the way back to replicas |
 | Re-encryption | It writes new replicas, which enter `Q` by the version's class. The former blobs are deleted like any others. Unsealed blobs are coded only after it |
 | Exact restore, and `restore --until` | The rows and the groups are part of the index. The recovery log's own blobs are never coded |
-| `restore --accept-loss` | The restored index may name replicas or stripes that are gone. Salvage finds the missing blob IDs in the fragments' labels, reads or decodes them, and gives their versions new replicas, as after a re-encryption. A slot that the map lacks has no owners, so its fragments stay until collection is on |
-| `fsck` and `object locate` | A coded blob is dangling with fewer intact fragments than data, and under-replicated with any missing. `--deep` also encodes each stripe again, and compares the parity's CRCs. The search for orphans covers the slots |
+| `restore --accept-loss` | The restored index may name replicas or stripes that are gone. `object drop-lost` finds the missing blob IDs in the fragments' labels, reads or decodes them, and gives their versions new replicas, as after a re-encryption. A slot that the map lacks has no owners, so its fragments stay until collection is on |
+| `fsck` and `object locate` | A coded blob is dangling without its own fragment and with fewer intact ones than members, and under-replicated with any missing. The search for orphans covers the slots |
 | The mirror | It reads through a gateway. It sends the class only if asked to, and a transition changes no content |
 | A better code | Groups are never removed. The members of a group that tolerates less than the present code enter `Q`, like survivors |
 
-## What is built
+## Evidence for the map and the index
 
 | Part | Where | Evidence |
 |---|---|---|
@@ -204,4 +202,9 @@ With slots of equal size to within 5%, every node ends within 2% of its share:
 
 At 3,000 nodes and 144,000 slots, `BenchmarkComputeSlotPlan` took 0.12 s for the first plan, 0.08 s for a dead node, 1.2 s for a dead zone, and 36 ms for the evidence of all groups, in one run on a loaded machine.
 
-Storage classes, the leader's choice of stripes, the encoder, reconstruction, reads and the tools are not built. Nothing creates a group or a stripe, and S3 requests for a transition or a class are refused.
+## Further cases and limits
+
+- Coding takes about 3.5 MB/s of a disk that has clients, and all of an idle one. It waits while background work is paused or collection is off.
+- If `photostore_gateway_coded_reads_total{path="decoded"}` exceeds 2% of the coded reads while all nodes are up, a disk is slow or damaged.
+- Only a third of the coded reads stay within a gateway's zone.
+- Encoding a stripe takes up to 100 MB of a data node's memory.

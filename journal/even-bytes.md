@@ -133,3 +133,11 @@ During the copy, which takes its idle time, it was 1.22 to 1.35 times as busy, a
 
 In `unequal_racks`, racks of 6, 3, 2 and 1 disks of 1 GiB report 9 GiB as usable, and took uploads for 96% of that in each of 30 runs. The cluster settled in 29 of them.
 In the other, the disks of the smaller racks had become full, and it had not settled after 100 s.
+
+## The thresholds
+
+Gateways avoid slow nodes, so the nodes' bytes drift from their shares. Gateways correct that by offering a node up to 10% more or fewer new blobs.
+Beyond a difference of 1.8%, the leader also moves vnodes, unless a node is `down`.
+
+When the status says `settled`, every node is within 2% of its share. A node with fewer than about 30 vnodes may stay further away, and a cluster with fewer than 500 blobs
+for each node evens the vnode counts instead. If a full node keeps the cluster from settling, lower its weight.

@@ -86,3 +86,8 @@ These are the planner's results when 3,000 equal nodes with 65,536 partitions gr
 | 3:1:1:1 | 9.3% | 1.7% |
 
 `go test ./internal/meta/planner -run Zone -v -zone-nodes 3000` prints them.
+
+## Further cases and limits
+
+- With two zones, the newest entries of the recovery log may all be in the lost zone, and the log needs a few seconds to move. If a second metadata node restarts before that, requests wait for the lost zone.
+- Labels that look alike, such as `rack-1` and `Rack 01`, count as one domain.

@@ -69,9 +69,39 @@ and 38 and 74 beside the copies. **The flood of large PUTs still misses the limi
 Traces show the cause at its start: the window doubled to as much as 1.3 GiB before the feed was late. Allowing only the slowest growth while little of the window's work had ended gave GET p99 of
 49, 141 and 45 ms. It is not kept, because it also took the innocent job's p99 at a delay of 300 ms from 1.0 to 1.27 s, above its test's bound.
 
+## The start of a flood of uploads
+
+The window grew by a factor in every 50 ms, but an upload's work follows its body, so the feed's latency lagged by a round trip. A window of writes now grows by a quarter of the cost that has ended,
+or by its initial size if that is more. The table has the feed's p99 in the model of `shares_test.go`, in ms, by the time that a body takes.
+
+| Growth in an adjustment | 0.1 s | 0.5 s | 2 s | Outcome |
+|---|--:|--:|--:|---|
+| The cost that has ended | 28 | 28 | 1 | Uploads over a slow network would need many round trips to start |
+| That, or 5% | 34 | 64 | 302 | On real processes the window still overshot threefold, and the feed's GET p99 was 61 to 348 ms in five runs |
+| A quarter of that, or the initial window (chosen) | 27 | 34 | 51 | The window stayed within its later range, and the GET p99 was 43, 57, 77 and 89 ms |
+
+Those processes ran `scripts/bench-fairness.sh put:256` at 300 requests/s on three cores of a busy machine. The former rule gave 76 and 684 ms there.
+
+On a virtual machine with 32 AMD EPYC cores, with five for the servers and the script's defaults, each version ran three times three floods, alternately. The host withheld up to 5% of the CPU time.
+
+| | GET p99, ms | PUT p99, ms | Flood, PUTs/s |
+|---|---|---|---|
+| Before | 582, 99, 40; 69, 81, 92; 44, 52, 197 | 89 to 831 | 11 to 54, median 42 |
+| After | 42, 40, 42; 37, 40, 42; 38, 35, 41 | 68 to 194 | 28 to 43, median 38 |
+
 ## Reads and stalled writes
 
 Two mechanisms let stalled writes stop reads. Uploads could take all of the transfer memory, and now get three quarters.
 And reads [waited behind a backlog of writes](proportional-shedding.md), unless no write had ended for 0.5 s. That rule missed the start of every stall, and any stall that spared a few writes.
 It is deleted, and uploads still wait behind a backlog of reads. In the model of `link_test.go`, uploads now get 0.73 to 0.80 of their share at 2.5 and 5 times the capacity instead of 0.94 to 1.12,
-and reads get 1.07 to 1.14. On emulated disks uploads had been getting up to 1.9 times their share. That case was not measured again.
+and reads get 1.07 to 1.14. On emulated disks uploads had been getting up to 1.9 times their share. That case was not measured again. [A later change](proportional-shedding.md#one-backlog-for-uploads) restored their share.
+
+## Limits of the protection
+
+The gateway measures each key's load: its requests, its bytes, and the entries that it lists or deletes. When a lighter key approaches a latency of 50 ms for reads or
+250 ms for writes, the gateway admits less work from the heavier keys. Their excess waits, and gets `503 SlowDown` after about 2 s.
+The protection has these limits:
+
+- A key that starts during a flood is slow for a few seconds, until the admitted work is done.
+- Each gateway decides alone, and protects only keys that send it about one request a second or more.
+- If the lighter key is slow for another reason, such as a slow disk, the heavier keys are limited for about a second before the gateway notices that.

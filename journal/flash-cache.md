@@ -127,3 +127,34 @@ retired node is switched off within the erasure interval. 5791ef8 closes them. A
 Caches counted errors after restarts, for two reasons. A power loss tears the unsynced copies, and each is then one error and a miss. And an erased blob kept its index entry, so if the blob
 returned to the disk, the next start preferred its zeros to a newer copy. The erasure now marks the entry (e2a3b5f). That commit also let a start skip the marked records, until a review showed
 that a rollback of only the data file would then keep deleted bytes. c9f547a erases them again.
+
+## Admission and faults in summary
+
+Each blob has one preferred replica, which all gateways ask first, so the three replicas cache different blobs. A new blob enters
+the cache of that replica when it is written. An older blob enters when it is read as a whole, if there is room, if blobs of its
+size are worth more than those that it displaces, or if it is read three times in short succession. An export of the whole library
+therefore does not empty the cache.
+
+The cache divides its space among blob sizes by the disk time that each size saves for each byte. In a photo feed, thumbnails stay
+indefinitely and originals stay while they are new. The contents survive a restart.
+
+| Fault | Effect |
+|---|---|
+| A cached copy is corrupt, torn or outdated | The disk's catalog decides whether a blob exists, and each cached block is verified against it. A bad copy is a miss |
+| The directory is wiped, rolled back or replaced by another node's | The node keeps the copies that its disk still has, and erases the rest |
+| The SSD is full | The cache uses the space that it has |
+| The SSD is not mounted, fails or hangs | A read goes to the disk after at most 25 ms. The status and the alert `PhotostoreFlashFailed` report it, and the cache returns by itself when the SSD does |
+
+All caches of a host go cold together. Gateways then send the reads that would wait there to the other replicas. The status, repair,
+the scrub and `fsck` ignore the cache, so a cached copy hides no damage.
+
+A blob is cached encrypted, and the SSD holds no key. A deleted blob is erased from the cache within 5 s of its deletion from the disk,
+or when a failed SSD returns. Until then, [`check-erased`](../docs/deletes.md) fails. A node also erases its cache
+when it retires, when its disk fails, and when it starts without that `--flash-dir`. For that it lists the directory in `.flash-directories`
+on its disk. If that file is damaged, `check-erased` fails until you have emptied the node's former flash directories and removed `.flash-directories.damaged`.
+
+## Further cases and limits
+
+- Each blob has one preferred replica, which all gateways ask first, so the three replicas cache different blobs. The cache divides its space by the disk time that each size of blob saves.
+  In a photo feed, thumbnails stay indefinitely and originals stay while they are new. An export of the whole library does not empty the cache, and the contents survive a restart.
+- A cached copy is encrypted, and is verified when it is read. The cache can be added, removed or wiped at any time.

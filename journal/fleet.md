@@ -113,7 +113,7 @@ decides the p99. No server can repair that, but a load balancer does, so `bench 
 
 ## The final runs
 
-The data nodes' machines had 4 cores here, and there were 48 gateways. [Performance](../docs/performance.md#fleet) has the figures.
+The data nodes' machines had 4 cores here, and there were 48 gateways. [The summary of the runs](performance-tables.md#fleet) has the figures.
 
 - Cold gateways no longer failed a request at 136,000/s.
 - In the five-minute run one generator saw a GET p99 of 737 ms, and the other 15, which used the same gateways, 27 to 43 ms. Its machine had 370 s of steal, and theirs 30 to 210 s.

@@ -73,3 +73,8 @@ only gives that process a name.
 A list of addresses of which only a stale one answers looks like a cluster whose other members were replaced, so no protocol can choose.
 The operator must name the cluster. The ID is part of `rpc.Credentials`, which already reach every client, so no role can forget to pass it on.
 A check in the TLS handshake was the alternative, but members of 0.4.0 would not make it, and an empty node joins a cluster after its handshakes.
+
+## Keep clusters apart
+
+Two clusters can share a secret, for example after a host was cloned for staging, and a wrong address in `--meta` could then lead a process to the wrong one.
+With `PHOTOSTORE_CLUSTER_ID`, every node and command refuses any other cluster, and `init` refuses to create a second one. `photostore status` shows the ID, and a restore keeps it.

@@ -35,3 +35,19 @@ the later ones are still within the grace period.
 `TestRestoreUntilReturnsToEachTimeOfARandomHistory` sends 360 random changes to buckets with versioning off, on and switching, and returns
 to five times in a shuffled order. Content, entity tag, checksum, metadata, tags and ACL must match, a dry run must predict the counts, and a
 second run must do nothing. It passed with ten further seeds.
+
+## Read the plan
+
+| Action | Meaning |
+|---|---|
+| `undelete`, `revert` | The former object becomes current, with a new version ID and date |
+| `delete` | The key did not exist at that time |
+| `retag`, `relock` | A version gets back its tags and ACL, or its [lock](../docs/object-lock.md) |
+| `keep`, `export` | A later upload that would be destroyed, or an old version that was removed, is saved in `salvaged-BUCKET` |
+| `private` | The bucket now refuses the former public ACL |
+| `skip` | A client has written the key since the command began, and that write stays |
+| `lost` | The bytes were collected. The key stays as it is, and the command exits with 1 |
+| `failed` | The line names the cause. Run the command again |
+| `unchanged` | A setting, a policy or an access key differs, and stays as it is now. Check that no policy would expose the returned objects |
+
+Unfinished multipart uploads do not return.

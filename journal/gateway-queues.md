@@ -62,3 +62,22 @@ A gateway on one core of a virtual machine completed 9,100 small requests a seco
 their share, and the GET p99 was 10 ms in the first 3 s after the backlog had drained. The first 3 s, which opened 8,000 connections, reached only 5,100.
 
 In each row of the table, the median latency of GETs was normal in the first whole interval of 5 s after the clients' backlog had drained.
+
+## The limits and their waits
+
+| `resource` | Limit | Longest wait during an overload |
+|---|---|--:|
+| `reads`, `writes` | `--max-requests` | 15 ms, 75 ms |
+| `memory` | `--transfer-memory` | 250 ms |
+| `link` | The bytes in flight, which are limited to what the network carries in 0.5 s | 100 ms |
+| `cpu` | A saturated gateway starts 8 MiB of transfers at a time on each core | 50 ms |
+| `index` | 64 pages of listings, and 6,000 keys of DeleteObjects, at a time | 1 s |
+| `share` | The [share of an access key](../docs/gateways.md) | 1 s |
+| `limit` | A [limit of an access key](../docs/access.md) | None |
+
+Add gateways before `photostore_gateway_cpu_saturated` shows that their cores are full. A refusal costs nearly as much CPU as a small answer, so a saturated
+gateway serves the newest requests first, and refuses an excess of more than 3% only after 1.5 s. The first refusals can take 3 s, and until then some successful requests take as long.
+
+Put a gateway behind a load balancer if it serves only cached objects to distant clients. Otherwise it notices a full link only at a delay of 100 ms or at heavy packet loss.
+
+A gateway that is short of CPU sends its calls in larger batches, which delays a lookup or a small blob by up to 3 ms and a commit by up to 12 ms.

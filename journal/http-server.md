@@ -38,3 +38,7 @@ One run each, same machine, before the heap had huge pages.
 An older commit gave 2,380 pages/s with 2.7 ms in a gateway, against 2,860 with 1.7 ms on the same guest.
 Its profile showed 20% of a gateway in escaping text rune by rune, and about as much in garbage collection. Plain text is now
 copied in one piece into a pooled buffer. Decoding the page's CBOR was another 23%, and remains.
+
+## Further cases and limits
+
+- A certificate chain that is shorter than the current one and lacks a root may be half written, so the gateway logs that and loads it only at a restart, or 30 minutes before the current one expires.

@@ -1,5 +1,7 @@
 # An index that exceeds memory
 
+The key filter was [replaced](index-size.md#memory) in release 0.5.0.
+
 **Superseded in part:** see [lookup shares](lookup-shares.md) for the exemption of the leader, [the snapshot transfer](snapshot-transfer.md), and
 [the deleted mechanisms](index-packages.md#deleted-mechanisms).
 

@@ -35,3 +35,9 @@ intervals, and two more days for the pass itself.
 The index's property test failed once: after a simulated power loss, the marker named a manifest that did not exist. Pebble v2.1.7 creates
 both files and then syncs the directory once, and the erasure makes it start manifests all the time. A test that clones the file system
 right after the marker's creation failed at once. The directory is now synced before that creation. It was not seen on a real file system.
+
+## The schedule of the erasure
+
+Each node rewrites its files once
+a day (`photostore meta --erasure-interval`): the index at the next pass, and the Raft log at the one after it. A pass works for at most a fifth of the time.
+The [checkpoint on the data nodes](../docs/recovery.md) is replaced after each pass, and a node that was down erases after it returns.

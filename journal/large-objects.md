@@ -43,3 +43,7 @@ Garage 2.2 ran beside those three clusters, with 128 clients on small objects: 6
 58,300, 70,024 and 73,722/s with 512 clients. Its third run, and one of three with 2 MiB objects, stopped at an error in the preload. That is too
 little for the comparison table. One upload and a pause of 1 s before the preload avoided the error, and gave the closed-loop figures in the
 manual. The same did not help SeaweedFS without fsync.
+
+## Further cases and limits
+
+- Keep `/sys/kernel/mm/transparent_hugepage/enabled` at `madvise` or `always`: huge pages can double a virtual disk's write bandwidth.

@@ -38,3 +38,67 @@ changes were not measured apart.
 
 On that machine the search was dominated by stalls of 100 to 270 ms, which appeared at any rate from 45,000/s up, and it ended at
 35,345/s. The search believes a single failed step, so it needs a quiet machine.
+
+## Modes and output fields in full
+
+| Mode | Flags | Behaviour |
+|---|---|---|
+| Search | none | Bisects the rate in 3 s steps to within 4%, and repeats once a step that fails narrowly. Then it confirms the rate for `--duration`. A rate that fails there is lowered until one passes |
+| Open loop | `--rate N` | Poisson arrivals. Latency counts from the intended start, so it includes any wait for a connection |
+| Closed loop | `--concurrency N` | Each client sends its next request when the last one ends |
+
+| Field | Meaning |
+|---|---|
+| `slow` | The request succeeded, but took longer than its limit |
+| `queued` | The request was slow only because it waited in the generator, for a connection or a core |
+| `failed` | This count includes `503`, `dropped` and `wrong`. Nothing is retried without `--retries`, except on a stale keep-alive connection |
+| `dropped` | The request was never sent, because all `--connections` were busy for `--queue-timeout`. That flag defaults to `--timeout`, and to 1 s in a search |
+| `wrong` | The answer had wrong bytes, a wrong length or a wrong listing, or was 404 for an acknowledged object |
+| Percentiles, max | They cover the latencies of the successful requests, to within 1% |
+| Seconds over the limit | In these seconds, over 1% of the requests of one operation were slow or failed. A request belongs to the second of its intended start |
+| Goodput | This many requests per second succeeded within their limit |
+| CPU per request | This is the CPU time of the generator, and that of the processes in `--server-pids` |
+
+`--overloads 0.9,1.2,5 --concurrency N` first measures the capacity, which is the rate that N clients reach. It then offers each listed multiple of the capacity for `--duration`,
+and half of the capacity before and after. Like the AWS SDKs, the clients make three attempts, with a random backoff of up to 1 s and then 2 s.
+With `--expect-continue` they wait for `100 Continue`, as boto3 does. `scripts/bench-overload.sh` runs this test for the bottlenecks `cpu`, `disks` and `link`.
+
+| Column | Meaning |
+|---|---|
+| `ok/s`, `ok %`, `PUT %`, `GET MB/s`, `PUT MB/s` | The attempts that succeeded during the overload. The percentages refer to the capacity |
+| `503`, `errors`, `failed` | Refused attempts, other failed attempts, and requests whose last attempt failed |
+| `GET ms`, `PUT ms`, `503 ms` | The median and p99 of successful attempts, and the p99 of refusals, without any wait in the client |
+| `probe` | The failed requests and the p99 in ms of a separate client that reads one cached thumbnail 50 times a second |
+| `drain s` | The time from the end of the overload until its last request has ended and the clients have no backlog |
+| `before`, `after` | The GET p99 and PUT p99 in ms at half of the capacity: before the overload, and from 2 to 5 s after it has drained |
+
+## Read the output
+
+| Field | The request |
+|---|---|
+| `slow` | Succeeded, but took longer than its limit |
+| `queued` | Was slow only because it waited in the generator |
+| `dropped` | Was never sent, because all `--connections` were busy |
+| `wrong` | Got wrong bytes or a wrong listing, or 404 for an acknowledged object |
+| `failed` | Got 503 or another error, or was dropped or wrong. Nothing is retried without `--retries` |
+
+Percentiles cover the successful requests. `--series` prints each second, and `--read-back` finally checks every acknowledged PUT and DELETE.
+
+## Several generators
+
+Generators with the same `--seed`, `--photos`, `--sizes` and `--renditions` share the preloaded objects. Synchronize their clocks.
+
+```sh
+# On generator I of 4, counting from 0:
+photostore bench --seed 7 --photos 5000000 --preload-only --shard-index I --shard-count 4
+# When all have finished, with the same START in Unix seconds:
+photostore bench --seed 7 --photos 5000000 --skip-preload --rate 17000 --duration 5m --start-at START --json >I.json
+# On any host:
+photostore bench merge 0.json 1.json 2.json 3.json
+```
+
+The [fleet test](../docs/fleet-test.md) has scripts for this, which also read everything back with `--read-back-only`.
+
+## Further cases and limits
+
+- Every PUT has a new key, so the generator does not test the order of concurrent writes.

@@ -37,3 +37,7 @@ One run each on a 32-core guest that was also compiling and running tests.
 | 3 metadata nodes, 1,000 data nodes in 10 racks, 2 gateways | 11.0 s | 3.5 s |
 
 With 1,000 data nodes, each had a mean resident size of 32 MiB after a short load, shared pages included.
+
+## Processors
+
+The nodes of a role share the machine's processors through `GOMAXPROCS`, unless that variable is set. A metadata node therefore does not double its processor count in a local cluster, as it does elsewhere.

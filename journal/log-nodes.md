@@ -16,6 +16,8 @@ costs a segment each time and can end up weaker.
 - **Do not shrink the set for a node that may return.** With six nodes, any three take a write. If three that are down were dropped, the
   cluster would stop when they returned and the others failed, although three nodes ran. They leave when the repair delay has passed,
   because three silent nodes also block a cold start.
+- **Fill a small set with nodes that work but still count as dead.** A fault test had six running nodes, of which one retired and one had flapped. The set shrank to four, and two hung SSDs then refused
+  writes for 11 s. Such nodes now fill the set up to 2N-1. Retiring ones still fill it only up to N, because a log node cannot finish its retirement.
 - **Keep the positions of a lost third zone.** Filling them from the other two zones lowers the quorum's domain to the rack. A frame could then
   be in one zone only, also for a while after the third has returned. With four zones, the positions move at once.
 - **Spread comes before the SSD.** Otherwise one host with an SSD would supply all log nodes of its zone. The leader calls the fastest quorum,
@@ -67,3 +69,15 @@ lets a set without a quorum continue.
 
 A former log node gets no more frames, and so never learns of the segment that covers its own. The heartbeat's reply tells it, as a position
 and not as a flag, so that a delayed reply cannot erase the frames of a later membership.
+
+## The quorums with three replicas
+
+| Log nodes | A change needs | A cold start tolerates |
+|---|---|---|
+| Nine or more, evenly in three domains, or seven or more, evenly in four or more | Three nodes in three domains, or four in two | Any two nodes, or one domain and one node |
+| Any other four or more | Three nodes in two domains | Any two nodes, or one domain |
+| Three | Two nodes | One node |
+| Two | Both | One node, for reads |
+| One | That node | Nothing |
+
+A domain is a zone, a rack or a host, whichever is the widest of which the log nodes have three, or else a node. A cluster in two racks therefore waits for both at a cold start.

@@ -10,7 +10,7 @@ wakes the reader, and on loopback the sender presumably pays for that.
 
 ## Options
 
-The three binaries ran in turn on an otherwise idle AMD EPYC guest with 32 cores, with the command in [the manual](../docs/performance.md#photos).
+The three binaries ran in turn on an otherwise idle AMD EPYC guest with 32 cores, with the command in [the summary of the runs](performance-tables.md#photos).
 
 | Binary | GETs of 2 MiB, requests/s | Reads of originals, MB/s | The same with PUTs, MB/s | Renditions, requests/s |
 |---|---|---|---|---|

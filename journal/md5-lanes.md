@@ -68,7 +68,7 @@ The median times within a part of 8 MiB. 500 MB/s allows 16.8 ms.
 | Three replicas are written | 27.7 |
 | The part is committed | 29.8 |
 
-The replica writes cannot overlap the MD5. The request carries the descriptor before the payload, and the descriptor holds the MD5 and tells salvage that the payload was verified.
+[A later change](early-part-writes.md) removed this wait for parts. The replica writes could not overlap the MD5. The request carries the descriptor before the payload, and the descriptor holds the MD5 and tells salvage that the payload was verified.
 The payload's GMAC also precedes it, and `crypto/cipher` computes that only in one call, so it cannot follow the blocks through the cache.
 
 | Option | Outcome |

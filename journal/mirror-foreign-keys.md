@@ -57,3 +57,13 @@ A store that ignores case gets no key with a capital, even without a collision. 
 collide if both are created at the same moment. None of the three stores has such a pair.
 
 **Tests.** `TestNoRequestChangesAnotherKeysObject` has eleven normalizations. `TestMirrorToMinIO` and `TestMirrorToSeaweedFS` use the real stores.
+
+## The keys that each store confuses
+
+| Store | Keys that count as failed |
+|---|---|
+| Garage | A leading slash |
+| MinIO | A leading slash, `//`, an element `.` or `..`, an element above 255 bytes, U+0000, and the ending `__XLDIR__`. MinIO also stores no ACLs |
+| SeaweedFS | A leading or final slash, `//`, a backslash, an element `.` or `..`, and an element above 255 bytes, or above 246 with versioning. Without versioning, the later one of `photo` and `photo/thumbnail` too. SeaweedFS also replaces the type `application/octet-stream` by a guess |
+
+An object above 5 GiB without parts gets another ETag, because it exceeds one PUT. Only a salvage by release 0.3.0 has made such objects.

@@ -91,3 +91,21 @@ The copy becomes private at once, because the object may have become private jus
 
 The delay runs on the monotonic clock of the mirror's host, so no step of a clock shortens it. The time in which the mirror is stopped
 counts, unless the host reboots. A new value also applies to the deletes that are waiting.
+
+## The speed of release 0.3.0
+
+Release 0.3.0 mirrored `photostore bench --mix put:9,delete:1 --sizes 1KiB-4KiB --rate 8000` to a photostore 80 ms away, over HTTPS. The source, the destination and the mirror
+each had a virtual machine of 8 cores. The lag is from three runs of 15 s, and the other figures from one run each.
+
+| Quantity | Figure |
+|---|---|
+| Highest lag | 1.6 s. The status now adds up to 1 s to that |
+| Cost of the mirror | 3 cores and 340 MB of memory |
+| First copy | 4,200 objects a second |
+| Queue during an outage | 25 bytes of disk for each change |
+| Catching up, with objects of 1 KiB | 11,000 changes a second. The p99 of the source's PUTs rose from about 50 to 220 ms |
+
+## Further cases and limits
+
+- At a full destination, deletes overtake the uploads that wait for space, so a renamed object can lack both names there.
+- `--storage-classes` sends an object's class with its upload, but no later transition, so give the destination its own lifecycle rule.

@@ -55,3 +55,24 @@ Each column lists the same five runs.
 | 2 MiB | 201; 265; 63; 120; 339 | 214; 188; 54; 49; 267 | 2.0 to 2.5 | 2.4 to 3.4 |
 
 With the former file, nginx had taken 1.2 ms for 150 KB and 4.0 ms for 2 MiB. No gap remains for photos that these runs resolve, so the file was not changed.
+
+## Upload rates beside HAProxy
+
+These are PUTs a second through one proxy process, in three alternating runs of `photostore bench run --mix put:1`. The proxy, the generator and a
+cluster on a `tmpfs` shared three cores of a busy machine, so only the ratios count.
+
+| Upload | nginx | HAProxy |
+|---|--:|--:|
+| 4 KiB, 64 clients, no TLS | 4,250 to 5,070 | 5,480 to 6,310 |
+| 4 KiB, 64 clients, TLS to the gateways | 3,940 to 4,340 | 5,150 to 6,080 |
+| 300 KiB, 32 clients, TLS from the clients | 640 to 690 | 690 to 730 |
+
+With 32 clients over HTTPS and a core of its own, either proxy takes about 0.3 ms of CPU time for an upload of 150 KB.
+For 2 MiB, nginx takes 2.0 to 2.5 ms, and HAProxy 2.4 to 3.4 ms.
+
+`go test ./test/s3api -run 'TestHAProxy|TestNginx'` runs the AWS CLI, boto3, rclone and the Go SDK through both configurations,
+and restarts every gateway under load.
+
+## Further cases and limits
+
+- Through nginx, a DELETE or a copy with a body of 4 KiB or more gets 400, and so does a key whose `..` segments lead above the root of the URL. An upload that its gateway does not read for 15 s gets 504.

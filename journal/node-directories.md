@@ -25,3 +25,8 @@ A mount that neither `/etc/fstab` nor a unit declares cannot be told from a new 
 may hold all copies of an object when the disks return. A test with three such nodes showed that the placement map already used them
 as sources if they were given other names. Under their own names the leader refused them for as long as the disks ran, and their objects
 stayed dangling. A disk with blobs now answers a lasting refusal by adding its disk ID to its name.
+
+## Further cases and limits
+
+- A node's identity is its disk, so disks may exchange their mount points and names without any copying. A disk whose name another has taken is listed as `NAME-` and eight digits.
+  If you have replaced that disk, retire it under this name to start its repair at once. Never run a clone of a disk, because it takes over the identity while the original is `down`.

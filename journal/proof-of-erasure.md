@@ -43,3 +43,24 @@ The index could record the last removal of a version that was hidden before each
 account whose versions were removed by ID could not be proved erased any sooner. The command instead asks for a second time, and prints a valid one.
 
 On a virtual machine with 8 cores and six data nodes, one check of a bucket with a million keys and 7 million versions and markers took 24 s.
+
+## When each holder clears
+
+| Holder | When it clears |
+|---|---|
+| `bucket` | When you or a lifecycle rule have removed the old versions, delete markers and salvaged uploads |
+| `upload` | When an unfinished PUT has ended, or has been idle for the grace period |
+| `copy` | When the gateways have [rewritten the copies](../docs/deletes.md) of deleted objects, which the command makes them do at once |
+| `stripe` | One grace period after the [stripes](../docs/erasure-coding.md) with a deleted blob have been rewritten. The command has that done at once, and waits for it up to `--timeout` |
+| `grace_period` | About 21 minutes after the delete, by default |
+| `data_node` | At once, if the node runs and collection is on. This includes its SSD |
+| `replaced_disk` | When you have wiped it and pass `--wiped-replaced-disks`, or `--wiped-unknown-disks` for an `unregistered` one |
+| `metadata_node` | Within 4 days by default |
+| `event_backlog` | When the [destination](../docs/events.md) has accepted its events, or you have discarded them. The metadata nodes' period starts then |
+| `recovery_log` | One checkpoint and one grace period after a member has erased its files |
+| `backup` | When the older backups under `--backups` have been removed |
+| `restore` | When `finish-restore` has ended. Give a time after it, and after the deletes that you repeated |
+| `mirror` | Within a minute, plus up to two periods of its `--delete-delay`. An unanswered write adds 20 minutes and two more periods |
+| `destination` | When you have checked the mirror's destination yourself, and pass `--checked-destinations` |
+
+For blobs from before release 0.4.0, the command must read the attributes from the data disks, so give it a prefix.

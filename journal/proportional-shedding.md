@@ -33,7 +33,22 @@ One gate for both directions was rejected on paper, because writes that wait for
 The third option was best in the model, but not on emulated disks. At five times their capacity, each gate's pauses let the other's overload lapse, and its waiters aged for 2 s again.
 The backlog then took 22 s to drain, and the GET p99 was still 889 ms afterwards. With the resumption it took 4 s, and the latency was normal. Those were single runs.
 
+## One backlog for uploads
+
+Once reads no longer waited behind writes, an upload could be refused twice: behind the backlog of reads, and at the bound on writes. Both bounds follow 0.5 s of the same latency, so both were full.
+The bound on writes now doubles while the access key has a backlog of reads. That backlog then decides alone, and the bound still holds if the writes have a bottleneck of their own.
+These are the uploads' shares in the model, in two to eight runs:
+
+| Offered load | Before | After |
+|---|--:|--:|
+| 1.2 times the capacity | 0.86 to 0.91 | 1.00 to 1.01 |
+| 2.5 times | 0.79 to 0.82 | 0.99 |
+| 5 times | 0.76 to 0.79 | 0.95 to 1.00 |
+| 5 times, with two uploads for each read of a photo | 0.52 to 0.54 | 0.84 |
+
+In the last row, reads get 1.9 times their share instead of 3.8, since they never wait for writes. The change was not measured on a real link or on emulated disks.
+
 ## What remains
 
-At five times the disks' capacity, PUTs still get more than their share; [the manual](../docs/performance.md#overload) has the figures. The likely cause is that a longer batch makes a commit cheaper,
+At five times the disks' capacity, PUTs still get more than their share; [the summary of the runs](performance-tables.md#overload) has the figures. The likely cause is that a longer batch makes a commit cheaper,
 so the bound on writes keeps growing during the first seconds, before any queue is long.

@@ -77,7 +77,7 @@ If the successor then becomes the slow one, the load is the cause, and it keeps 
 | The leader's disk makes no progress for 1.5 s, or takes 0.75 s for each of two log writes in a row | It transfers leadership to a member that has done the same work in at most half the time |
 | Other files fill the disk completely | The node removes `raft/ballast`, an allocated file as large as its other files, from 8 to 512 MiB and at most an eighth of the free space. Reads and deletes continue in that space, and the gateways refuse uploads before they reach the log. The file returns with the free space |
 | A write or a sync fails, as when that space is taken too | The process stops, also during its start, and its log names the error. The sync is never retried |
-| All members lose power | Any majority restarts unaided after 3 s, once [enough log nodes](#the-recovery-log) have started |
+| All members lose power | Any majority restarts unaided after 3 s, once [enough log nodes](recovery-log.md) have started |
 | A member falls behind | The other members keep the log for it, up to an hour of silence and a tenth of the disk. Otherwise they keep 256 MiB |
 | The log no longer reaches a member | The member downloads a snapshot from a healthy follower, or else from the leader, and leaves a source that stalls. It needs free space for a second copy of the index, and verifies every block. An interrupted transfer resumes within 5 minutes. Until it ends, the source keeps the files that its compactions replace |
 | A member's disk reaches its reserve while it provides a snapshot or a backup | It frees those files before it stops uploads. A snapshot continues with the files that are still current, and a backup fails and must be repeated |

@@ -47,3 +47,7 @@ member was added three times. Each time one transfer sufficed, and the term did 
 | 3 | 24.0 | 17.8 | 11.2 |
 
 The machine's other load is larger than any effect of the transfer, so these runs only rule out a large one.
+
+## Further cases and limits
+
+- If other files fill a member's disk, it removes its reserve file, so that reads and deletes continue until that space is gone too.

@@ -26,3 +26,12 @@ One virtual machine with 8 cores ran a local cluster and the command.
 
 Counting took 19 s for 4 million versions. The default stays at 16, because the command's reads and writes compete with the clients'.
 At that rate one host needs about 27 days for each petabyte.
+
+## Speed
+
+All bytes pass through the host that runs the command, and `--concurrency` (16) bounds that load. On one machine with 8 cores that also ran the cluster, it re-encrypted
+430 MB/s of photos or 1,600 small objects a second. The former blobs use space until the grace period has passed.
+
+## Further cases and limits
+
+- All bytes pass through the host that re-encrypts, at about 430 MB/s on 8 cores. The former blobs use space until the grace period has passed.

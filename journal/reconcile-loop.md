@@ -67,3 +67,13 @@ A gateway, a data node and the leader were killed in turn, 20 times each.
 | Stored copies for each object | exactly 3 |
 | Disk use of the data nodes at the start; after the writes | 48 KiB; 2.2 GiB |
 | Disk use 6.8 s after the last delete | 768 KiB |
+
+## Metrics
+
+| Metric | Watch for |
+|---|---|
+| `photostore_lost_blobs_total` | Any increase: data was lost |
+| `photostore_data_corruptions_total` | Repeated increases: the disk is failing |
+| `photostore_reconcile_backlog_partitions` | A value that does not fall |
+| `photostore_data_disk_utilization` | The classes `read` and `commit` together above 0.75: add disks |
+| `photostore_data_unerased_bytes` | A value that does not return to zero: erasure is behind |

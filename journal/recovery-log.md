@@ -93,3 +93,18 @@ Neither shows in the latencies. A DELETE, which is only a commit, takes as long 
 
 `OBJECTS=300000 scripts/bench-metadata.sh --commits=-1 --lookups 0`, in memory and under the same load, gave 32,000, 43,000, 50,000 and 67,000 commits a second.
 Release 0.4.0 gave 29,000, 42,000 and 46,000 in turn with it, and one of its runs failed. The difference is within the noise. No batch is decoded a second time any more.
+
+## Rollbacks that go unnoticed
+
+A rollback of metadata disks can go unnoticed in these cases, until a process that has seen a lost change returns and the group fences itself:
+
+- The log nodes were rolled back too, and every node that knows better is down. So do not return a host to a snapshot while another host is down.
+- The log had [moved off lost log nodes](../docs/metadata-group.md), the metadata disks return to a time before that move, and the lost nodes answer
+  before any node that has seen it. A restore can likewise end before the move, but only if every data node that was up afterwards is silent.
+- An operator runs `member confirm`, or the cluster still has format 4.
+
+Stop the former members before you run `restore --former-members-stopped`. If they keep running, they can answer reads from their old index until they reach a log node.
+If they stay cut off for the repair delay together with N data nodes, they also accept writes, and the two groups diverge.
+
+Beyond the limits of P1, the status stays true and every blob that has a copy is repaired. No needed copy is deleted, except after a
+rollback that no process has noticed.

@@ -8,7 +8,7 @@ blob, and says that only a layout by partition could save it. Both claims were i
 idle time, and that a receiver spent half of each step waiting for its writes.
 
 Unless stated, a figure is one run at 225 requests/s, with one of six emulated disks lost, on a virtual machine with 8 cores. Such runs vary by about 1 MB/s,
-3 ms of GET p99 and 10 ms of PUT p99. [docs/repair.md](../docs/repair.md#speed-on-hard-disks) has the final figures.
+3 ms of GET p99 and 10 ms of PUT p99. [The summary](#summary-of-the-runs-on-hard-disks) has the final figures.
 
 All changes together, in alternating runs. The host of the machine with 8 cores was slow at times.
 
@@ -153,3 +153,20 @@ Behind a [flash cache](../docs/flash.md), the clients' writes keep the disks bus
 
 With 8 cores, two of eight runs of the first row had a PUT p99 above the limit of 250 ms: 270 and 291 ms, on a slow host.
 Flash of 10% serves 97% of the GETs, and 86% after the loss of a rack, so each remaining disk then gets seven times as many reads.
+
+## Summary of the runs on hard disks
+
+`scripts/bench-repair.sh loss --rate 225` measures a repair on six [emulated hard disks](../docs/bench.md), beside the photo feed and without memory caches.
+Each row has at least three runs, in which no request failed. The first and fourth rows used 32 cores, and the others 8.
+
+| Event | Flash | Requests/s | MB/s to each receiver | GET p99, ms | PUT p99, ms |
+|---|--:|--:|--:|--:|--:|
+| A node is lost | None | 225 | 18 to 20 | 41 to 42 | 203 to 214 |
+| A node retires | None | 225 | 13 to 20 | 41 to 61 | 207 to 259 |
+| A node joins | None | 225 | 59 to 68 | 35 to 37 | 172 to 187 |
+| A node is lost | 10% | 880 | About 6 | 37 to 39 | 183 to 214 |
+| A node joins | 10% | 880 | 25 to 33 | 35 to 41 | 152 to 161 |
+| A node is lost | 4% | 440 | 9 to 13 | 41 to 50 | 176 to 184 |
+
+With hardly any clients, one run repaired 31 MB/s to each receiver. A repair is slower if all blobs are small, because each then needs its own seek.
+On a slow host with 8 cores, the p99 during the loss of a node reached 55 ms for GETs and 291 ms for PUTs.

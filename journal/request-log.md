@@ -23,3 +23,10 @@ The price is that a killed gateway loses the lines of about its last 10 ms. "log
   The shipped unit therefore writes to a file.
 - Standard output and standard error often share a pipe. Writes end at a line and stay within `PIPE_BUF`, so the two logs do not interleave.
 - The line of a failed signature has no `access_key`. Otherwise anyone could put another's key beside a delete.
+
+## Further cases and limits
+
+- If they apply, a line also has `session`, `version`, `copy_source`, `acl`, `lock`, `error` and `forwarded_for`. The `effect` of a delete is `marker_added`, `marker_removed`, `none`, or the permanent `version_destroyed` or `null_version_replaced`.
+  The keys that a DeleteObjects refused share one line, with their `key_count`.
+- No request waits for the log, so it can be incomplete. If its destination stalls, the gateway buffers 16 MiB and then drops lines, which fires `PhotostoreRequestLogDropsLines`.
+  A killed gateway loses about 10 ms of lines, and its log then lacks the line `log closed`. Lifecycle expiry and requests that are refused unread are not logged.

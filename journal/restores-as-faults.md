@@ -70,6 +70,21 @@ The times run from the start of the first process to the first successful write,
 | A rack of 310 nodes | 5.1 s | 17.3 s | None |
 | A rack, and every metadata disk | 6.7 s | 25.4 s | `photostore restore` |
 
+Four later runs lost the unsynced writes too. All directories were on one XFS image in memory, which was shut down without a flush while four clients uploaded and deleted. The dead rack
+took its members with it. No run needed an operator. Each then read every acknowledged upload, compared its bytes, and required 404 for every acknowledged delete, with no wrong answer.
+
+| What stayed dead | Members | Partitions | Scheduling on the four cores | First write | Uploads and deletes checked |
+|---|--:|--:|---|--:|---|
+| A rack: 310 nodes with 4 log nodes, and 2 members | 5 | 65,536 | Equal priorities. After 100 s, one core was given to the members | 189 s | 718 and 176 |
+| The same | 5 | 65,536 | Data nodes at idle priority | 68 s | 2,661 and 665 |
+| Two log nodes in different racks | 3 | 8,192 | One core for the members and gateways, three for the data nodes | 70 s | 478 and 118 |
+| A rack: 310 nodes with 4 log nodes, and 1 member | 3 | 8,192 | The same | 119 s | 1,605 and 399 |
+
+These times measure the four cores, on which several hundred processes were always runnable. With 15 data nodes, the same two cases took 4.7 and 5.6 s. In the last run, some data nodes wrote their first log line only
+after 105 s, and the leader confirmed its log at 115 s. With equal priorities, the members lost their leader every few seconds until they had a core of their own.
+In the second run the rack then returned, and the cluster had not settled after five minutes: 930 nodes shared 1.3 cores, and were marked down and up in turn. The return was not run to its end with 930 nodes,
+except for the two log nodes, after which the status was `SAFE` in 3 s.
+
 ## Not covered
 
 - A write that reached the loop device survives without a flush, and no sector tears.

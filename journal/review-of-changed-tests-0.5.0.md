@@ -139,3 +139,69 @@ and a loop in the filling of a gap. But 20 followers advanced after each of 755 
 The process had been killed. The test ran in the background of a shell, which exited during the pause. That orphans the process group, and the stopped follower died of SIGHUP.
 Ending the shell at that moment gave the same failure. The nodes were immune, since each has its own session. The follower and the mirror now have one too,
 and a failure of the test prints how they ended.
+
+## Changes that came with erasure coding
+
+| Change | Verdict |
+|---|---|
+| `drawDeadNodes` waits until the log nodes span all zones before a zone dies | **Weaker, by the documented limit:** a zone that was away counts as lost until a few seconds after its return. The wait has a timeout, so a log that never spreads again fails. The advice in the avoided state has a unit test |
+| `replaceMember` repeats a removal that is refused for a stalled disk | As strict. Any other refusal fails at once, and a lasting one at the timeout |
+| `emptyBucket` retries DeleteObjects | As strict for its subject, the garbage on the disks. That clean-up no longer notices a 503 |
+| `checkErasure` lets the holder `copy` stand for all data disks | Right, since the command then asks no node. It searches the disks less often during faults, and still does at the end |
+| The abandoned copy behind a proxy | Stricter: a shared copy and one that writes bytes each have a case |
+| `TestDeleteFreesAFullDestination...` queues its uploads at once | As strict. They are all read before the delete, and no assertion changed |
+| The inspector and the simulation know stripes | As strict: each exemption needs a fragment or a coded blob, and those get checks of their own. The inspector does not check the zones of fragments, which the wipes of a zone and a host do |
+| The simulation lost the paths of the key filter | The filter is gone. `TestSeedGivesSameTrace` lost an exemption, and is stricter |
+| The known-bug tests for four copies in three zones, and for a member on a lost branch | The second is now a regular test with the same schedule. The first became a test of the planner with twelve layouts, so no running cluster checks it except through the inspector |
+| `scripts/race-exclusions.txt` | **Weaker for data races only.** Every test still runs without the detector. `TestMassDeletionIsCompactedWithoutAListing` runs the search for gaps beside transactions, and passed once with the detector |
+| The fault tests run in parallel | As strict. No limit, seed or workload changed |
+| The earlier additions of `Backlog`, `Confirmation` and `ZoneFaults` | They change no existing check |
+
+Three fixes were read with their tests. The advice after a rollback changes only the text of a refusal, and fences as before. A member leaves its branch only for a leader with a proof, or as before.
+The planner gives each of the widest domains an owner, and raises the count that `SAFE` requires to match. No fault was found.
+
+## Commits 7ee1ea7d to 940b3608, and those after b83c512c
+
+A model that had written none of these changes read the difference of each changed or deleted test.
+
+| Change | Verdict |
+|---|---|
+| `TestHistoryUnderLogDirectoryBacklog` has log directories of 160 MiB instead of 16, after it had failed | **Weaker, by the documented limit:** a full tail file overwrites frames. `TestStatusUnderOverwrittenLogDirectoryTails` took over the small size, but checked only the status. It now checks its history and the disks too, and passes |
+| `freezeLogDirectory` was split, two long lines were wrapped, and CI names its five fault scenarios | As strict. They are the five that it ran before |
+| The mirror's unit tests write tables of one block | Weaker only for Pebble's own reading of several blocks. `test/mirror` has the default size |
+| The background load had 16 requests in flight instead of 256, and no queue timeout | **Weaker, and narrowed.** A gateway that refused its backlog after an election would have passed. The cause was the race detector, and the other builds have the former bounds again |
+| Under the race detector, that load still has those bounds, and at most 100 requests a second | **Weaker for data races only.** Every test also runs without the detector |
+| Commands skip the race detector's pause at their exit, and `go test` in CI skips its vet | Nearly as strict: a race in a command's last second could go unreported. The stage `vet` has all of those checks |
+| Three pauses of 2 s in `test/restore` became waits for the data nodes' records | As strict. Each waits for its precondition, with a timeout, and no assertion changed |
+| `TestKnownBugFailedSSDsOfASmallClusterStopTheRecoveryLog` is gone | Stricter: tests on real processes require service and a restore after all SSDs have failed |
+| `TestSeeds` no longer requires four paths | As strict. Three schedules reach them in every run, under the same oracle |
+| The simulation skips `failNextSync` in runs that have SSDs and lose the group | No existing scenario has SSDs, so none is weaker. In the new one it excludes more than N-1 failures |
+| The simulation's oracle ignores a tail file without an ID, and counts its node as lost for `member confirm` | As strict. Without SSDs, a file that does not open still fails the run. The oracle also gained a check of each file's newest frame |
+| The simulation's gateway uses the product's `CachedMap`, and its members apply each run in two halves | Stricter, since it runs more of the product |
+| `indextest.Audit` allows a blob above the floor in the deletion log if it is below `LostBelow` | As strict, since that field is zero until `drop-lost` purges a blob. A test requires that such a blob is refused |
+| The index's replay test has variants with a pipeline | Stricter. The former variants remain |
+| Three known bugs of overload became regular tests | As strict or stricter. The link's shares have the narrow bounds at every load again |
+| The tests of write slots expect a slot where they expected none | They follow the new behaviour, and still require that a slow or stalled owner is avoided |
+| `TestLocationBehindTLSProxy` sends from a listed proxy | Stricter. It also requires that another peer is ignored |
+| The fakes of `gateway/objects` and `fsck` accept a blob without a CRC, and give the first live shard | As strict. They follow the real client and index, and a CRC that is given is still compared |
+| The tests of the tail file, checkpoints, usage counters and stored formats call renamed functions | As strict. No assertion changed |
+| The longest cluster tests get a slot first, and a cluster on a tmpfs gets no memory limit | The first changes only their order. The second is weaker only where `TMPDIR` is a tmpfs |
+| The tests of pacing and of the disk's scheduler follow a changed constant and a changed signature | As strict |
+| The test of a hung tail file blocks only its flushes | Stricter: an idle file must now notice the hang by itself |
+| The known bug of too few log nodes became a regular test, and the random choices of log nodes have one more level of fitness | As strict. It has the same schedule |
+
+## Commits 00b02533 to 2b6abc6d
+
+A model that had written none of these changes read the difference of each changed test, and three earlier changes of the simulation again. It ran none of these tests.
+
+| Change | Verdict |
+|---|---|
+| `TestGatewayPausedPastTheGracePeriod...` waits for a second blob on a node, instead of 10,000 received bytes | As strict, and its setup is now certain. The bytes included the recovery log, so the gateway could be paused before it had stored a copy. The gauge counts only blobs of objects, and no assertion changed |
+| `viewRecord` has a named field instead of an embedded `Record`, so that `TestCBORFieldNumbersNeverChange` ignores it | As strict. Neither the test nor its list changed. That struct is a cache and is never encoded, and the numbers of `Record` are still checked |
+| The test of pacing expects a commit interval of 10 ms instead of 20 | As strict. The limit doubled on purpose, and the comparison is still exact |
+| The codec's `binaryText` gained `AppendBinary`, and the helper of the saturated gate takes a service time | As strict. The existing tests have the same values and assertions |
+| `test/metabench` lost `--late-percent` | No test used it |
+| `scripts/run-faults.sh` succeeds if no test prints totals | **Slightly weaker.** A failed test still fails the script, as it must. But a `FAULT_TESTS` that matches no test at all used to fail for its missing totals, and then passed. The script has since been changed to fail for such a name |
+| `TestSeeds` exempts four more paths, for three schedules | Justified. `rollback-without-witness` and `abandoned-seal` fail unless they reach their three paths, and `canceled-retirement` must commit its cancellation. The random seeds still have those faults, but nothing notices if they cease to reach the paths |
+| The simulation's gateway uses `CachedMap` | Stricter. The product's code replaces a copy of it, a failed update still fails the run, and the gateway keeps an old map at the same rate |
+| The simulation's members start both halves of their waiting applies before they finish the first | Stricter, since it adds the overlap of the pipeline. Starts and finishes share one step of the simulation, so no other event falls between them |

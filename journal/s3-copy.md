@@ -1,5 +1,7 @@
 # Timing the other S3 operations, and copying an object onto itself
 
+[Copies that share blobs](shared-copies.md) has since replaced the decision below.
+
 ## Problem
 
 The main job times only PUT and GET. `go test -run '^$' -bench . -benchtime 6x ./test/s3api` times the other

@@ -48,3 +48,22 @@ with everything confirmed. A node that restarts faster than the detection window
 At 1,000 nodes and 65,536 partitions, on a machine with a load average of 85, a step after a map change took 13 to 18 ms and the
 encoding of the whole map 56 to 63 ms, in three runs. The earlier figures, 9 and 31 ms, are from another day. The encoding is slower because each
 partition now chooses between two array lengths. The size of a settled map is unchanged.
+
+## When a partition moves without a blob
+
+If every node that should hold the blob answers twice that it is missing, the node logs `blob is lost` and keeps asking for it. A GET of the object gets 503.
+The partition still moves, so that a retirement can finish. It waits only if more than 64 of its blobs are lost, or if the blob might yet be found
+because a node does not answer, a corrupt copy exists or collection is off.
+
+## Rare limits that follow from the design
+
+| Limit | Reason | What to do |
+|---|---|---|
+| While the disk of a gateway's spool stalls, slow transfers wait and new ones can get 503 | Their bytes exceed the memory budget, and have no other storage | Put [`--spool-dir`](../docs/gateways.md) on a healthy local disk |
+| While every disk writes at its full rate, vnodes can move among healthy nodes | A saturated disk cannot take a larger share of the writes, so only moves keep the [bytes even](../docs/data-nodes.md) | Add disks |
+| A disk that is replaced while the mount points shift waits for the repair delay | An added disk and a late one send the same registrations | [Retire it](../docs/data-nodes.md) |
+| A running clone of a disk takes over while the original is down | It has the same identity, as a disk that was moved or restored from a snapshot has | [Stop the clone](../docs/data-nodes.md) |
+| If the two disks of a host differ in their zone or rack, and only one of them is in a domain that the N copies need, the host can hold two copies | Two machines with one name have the same labels | [Correct the labels](../docs/zones.md) that the status names |
+| A data disk that joined after a restore under release 0.3.0 asks for a salvage if it holds a blob that the index lacks, and deletes nothing until then | That release stored the same state on a disk that missed the salvage, where such a blob may be the only copy of an upload | Run `photostore finish-restore` |
+| Overwrites of small objects can fill a hard disk faster than it reclaims their space, and PUTs are then refused. With objects of 50 KB, a disk keeps up with 80 a second when it is 76% full, or with 20 on a file system without holes | Each erasure costs a seek, or several without holes, and compaction copies more the fuller the disk is | Use XFS or ext4, and keep such disks below about 75% full |
+| An empty data node on a file system without a free byte cannot record its progress | Only a node that has blobs keeps a reserve file | Give each data node its own file system |

@@ -48,3 +48,16 @@ Salvage left 30 of 80 objects of 8 MiB behind, because its 64 workers overfilled
 If you restore the same backup again, their objects are exported in turn, to `salvaged-salvaged-BUCKET`.
 A name that would exceed 63 characters is shortened, and ends in a hash. User metadata whose names begin with `salvage-` gives each upload's
 time, original ETag and ACL. A client's own `salvage-NAME` becomes `salvage-user-NAME`.
+
+## The buckets of a salvage
+
+`finish-restore`, or `photostore salvage` alone, copies what the index lacks into new private buckets. `photostore salvage --dry-run` counts the bytes, for which you need free space, times the replica count.
+Its `--work-dir` needs about 300 bytes for each upload.
+
+| Bucket | Holds |
+|---|---|
+| `salvaged-BUCKET` | Whole objects under their own keys. Each upload of a key is a version, including uploads that failed or were deleted later. A copy is found only under the key of its source |
+| `fragments-BUCKET` | The blobs of uploads that were not finished or are no longer whole, under `KEY/POSITION` |
+
+The user metadata `salvage-*` gives each upload's time, original ETag and ACL. Copy what you need with an S3 client, and delete these buckets when no late disk can return.
+To give up the uploads that cannot be salvaged, pass their count to `finish-restore --discard-uploads`.

@@ -41,8 +41,28 @@ the capacity completed 77 and 87%, and had refusals. A third run timed out while
 
 A request that names the key of its connection's previous request now enters that key's queue unchecked. [An earlier entry](admission-control.md#options-for-the-queue) rejected
 that because proxies share connections, but the trust ends after one request, so forgeries can at most double a key's load. Its gain rests on the profile, and was not
-measured alone. The benchmark's overloads now last 20 s, which dilutes the costs that occur once. [The manual](../docs/performance.md#overload) has those figures.
+measured alone. The benchmark's overloads now last 20 s, which dilutes the costs that occur once. [The summary of the runs](performance-tables.md#overload) has those figures.
 One of its runs at five times the capacity had not drained after 430 s. That machine's load average was above 8 on 8 cores, and the cause was not identified.
+
+### Late waiters
+
+The newest waiter goes first, but whenever the new ones ran out, the queue admitted those whose refusal the pace had deferred, up to 1.5 s late. During an overload, a waiter that is older than twice the target delay now only
+awaits its refusal. In the model of `backlog_test.go`, the longest admitted wait at 1.2 to 5 times the capacity is then 40 ms, and the gate stays fully used. Refusing such a waiter whenever a unit is free was rejected on paper,
+because a free unit does not mean an idle core.
+
+The table has a gateway on one core of a 32-core virtual machine, whose host withheld up to 5% of the CPU time. A closed loop of 4,096 clients without retries was measured for 8 s after 9 s, in three alternating pairs of runs.
+A closed loop of 128 made 8,000 to 12,900 requests/s.
+
+| | Requests/s, thousands | Of those, timely | GET p99, ms |
+|---|---|---|---|
+| Before | 5.5, 6.2; 4.0, 6.2; 7.6, 6.3 | 3.4, 4.2; 2.5, 4.1; 6.2, 4.5 | 1,368, 1,262; 1,335, 860; 913, 1,311 |
+| After | 7.3, 6.7; 5.3, 3.2; 5.6, 6.0 | 6.2, 5.6; 4.4, 2.5; 4.0, 4.7 | 81, 83; 315, **4,030**; 97, 129 |
+
+In seven runs on a busy machine, the GET p99 was 54 to 305 ms instead of 623 to 1,352, but the rate was on average 77% of the smaller loop's instead of 88%.
+`scripts/bench-overload.sh cpu --duration 8s` at 1.2 times the capacity, which includes the start of the overload, shows no clear change: 72, 77 and 69% of the capacity against 76, 66 and 80%, with a GET p99 of 161 to 383 ms against 219 to 397.
+
+**What remains.** A backlog is a burst, whose requests are served however late, until it is 2 s old and its queue has admitted 8,192 requests. On one slow core, the queue of writes needs 10 to 20 s for those.
+That is the likely cause of the run with 4,030 ms, which was not traced. A credit that the queues of reads and writes share would shorten it, and was not tried.
 
 ## Photos
 

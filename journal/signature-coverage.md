@@ -52,3 +52,13 @@ sends for two metadata fields, or for a disposition and a type. It names the sam
 add only headers that sort after `x-amz-meta-`, so neither an ACL nor a copy source.
 
 Both versions let the sender choose unsigned standard headers, and Version 4 ignores repeated spaces in a value.
+
+## What the gateway refuses under Version 2
+
+Version 2 omits most query parameters and does not
+escape its fields, so two different requests can have the same signature. The gateway refuses what may have been altered in that way:
+
+- A presigned listing gets 403. So do GetObjectAttributes and requests for a bucket's encryption, ownership, policy status or public access block.
+- A request gets 400 if a signed value contains a line break or text such as `&versionId=`, or if its `response-*` parameters are repeated, unknown, empty or ambiguously quoted.
+- A presigned URL gets 400 if it has both user metadata and tags, or if it combines a file name with overrides that the name could have injected, such as the type `text/html`.
+  The form `attachment; filename="NAME"` may be combined with any type.

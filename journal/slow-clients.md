@@ -105,3 +105,21 @@ The eviction of slow clients at a limit was later [replaced](finishing-slow-tran
 In a version 1 cgroup of 512 MiB, the spool's dirty pages reached 293 to 299 MiB in three runs. In two, samples of the kernel stacks showed page faults of the gateway
 waiting in reclaim, for up to about 1% of the time. That cgroup version does not throttle a writer. Forcing the spool's writeback was rejected on paper, because every
 slow byte would then go to the disk. Such a stall now delays uploads and [no longer refuses them](pause-detection.md).
+
+## Thresholds and timeouts
+
+A client is slow if 256 KiB take it more than 0.1 s. Once a quarter of the transfer memory is in use, the bytes of slow clients wait in
+unlinked files in `--spool-dir`, which is `$TMPDIR` or `/var/tmp` by default. They are encrypted under keys that exist only in memory.
+The directory must be on a disk: a gateway refuses a `--spool-dir` on a `tmpfs`, and has no spool if the default directory is on one.
+If the spool fills or fails, its transfers continue in memory. [Sizing](../docs/sizing.md) has the number of concurrent transfers.
+
+| A client that | Is disconnected after |
+|---|---|
+| Sends an incomplete header | 10 s. A header has at most 32 KiB |
+| Is idle between requests | 2 min, or 1 s while the connections are 90% used |
+| Sends nothing of a body, or receives nothing of a response | 60 s |
+| Transfers less than 1 KiB a second, while the connections or the memory are 90% used | 6 s |
+
+A transfer that makes progress is never closed to admit another. Once slow transfers occupy 95% of the connections, or all of the transfer
+memory and the spool, new transfers above 32 KiB get `503 SlowDown`. If that happens under ordinary traffic, compare
+`photostore_gateway_connections` and `photostore_gateway_spool_bytes` with their limits, and raise those or add gateways.

@@ -43,3 +43,7 @@ That run then ended early: the source keeps the files that its compactions repla
 A second run is void for its first 110 s, because of [the replayed memtables](table-reads.md#a-wrong-guess-blob-rows). From then on, through the install and the catch-up, its worst seconds were 40 and 71 ms. The manual has the third.
 
 Without load, copies reached 385 of 426 MB/s and 121 of 129 MB/s, which is 90% and 94% of four plain TCP streams between the same machines.
+
+## Further cases and limits
+
+- A new member's download comes from one member, and survives a restart of either. It waits up to 15 minutes for that source, because another means starting over. The node's log shows `remaining_bytes`.

@@ -57,3 +57,23 @@ Holes on btrfs now count as garbage, and compaction returns over 90% of the spac
 ## Related entries
 
 - [Erasing the bytes of deleted blobs](record-erasure.md)
+
+## Thresholds of collection and compaction
+
+| Garbage | Is collected |
+|---|---|
+| Blobs of deleted or overwritten objects, and of aborted uploads | After the grace period (`--gc-grace`, 15 minutes by default) and up to half as long again |
+| Orphans of writes that were never committed | After the same time, counted from the write |
+| Copies on a former owner | When all N new owners have verified copies |
+
+Within 12 s of that, the node starts to **erase** the blob: its data, name and descriptor become a hole or zeros in the file. With the defaults, a running
+node therefore holds no byte of an object 25 minutes after its deletion, unless collection is off or the disk cannot keep up. A node that was down erases after it returns.
+[`photostore check-erased`](../docs/deletes.md) proves that it has happened.
+
+Erasure frees an uploaded blob's blocks at once. Blobs below 256 KiB share blocks once they have been copied or compacted, and only **compaction** frees those.
+It rewrites a segment file when 30% of it is garbage, or 5% if space is low. On btrfs and on file systems without holes, all space returns that way.
+An emulated hard disk with XFS keeps up with 80 overwrites of 50 KB a second when it is 76% full, and refuses some at 91%.
+
+A node deletes only what a linearizable read of the index allows ([I5](../docs/architecture.md)). It deletes nothing without a metadata majority, or while
+collection is off, as it is after `restore --accept-loss`. The cost of collection follows the writes and deletes, and not the stored total.
+Every 6 hours, a node also compares a digest of each partition with the index.

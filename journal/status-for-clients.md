@@ -21,3 +21,7 @@ nothing was copied, and the warning came at 85%.
 The first estimate was up to 19 times too long. Its only sample was the second in which copying began. That second is now left out, and two whole ones are required.
 In a join on emulated hard disks the first estimate was then 41 s, for a true 34 s. Later ones were up to 2.8 times too long, and the remaining bytes stood still
 for up to 15 s at a time, because a vnode counted in full until it was confirmed. The bytes copied since each node's last confirmation are now subtracted.
+
+## Further cases and limits
+
+- The status remembers up to 1,024 gateways.

@@ -51,6 +51,40 @@ it would have lost every log node at once. The start now moves the file with its
 A directory of another disk stops the start. Running without it would hide the mistake, and a subdirectory for each disk would leak one
 with every replaced disk.
 
+## When the SSD fails
+
+A node whose SSD had failed stayed up without a tail, and a few such nodes [stopped the cluster](bugs/failed-ssds-stop-the-log.md).
+
+| Option | Result |
+|---|---|
+| Treat a failed file like a dead node after the repair delay | Ten minutes of outage. With one shared SSD, no node is left for the next set |
+| A new file with a new ID on the data disk | The log must leave the set without a write quorum, and a cold start before that needs `member confirm` |
+| **Continue under the same ID on the data disk** | Chosen. The promise and the newest header are in memory, and a full file already drops its frames and keeps those. The set does not change, and the leader stores a segment at once |
+| Copy the frames too | A dying SSD can hang on a read, and they are needed only until that segment. Not built |
+
+A write that hangs may complete later. Each operation publishes its state before it reads the flag that the move sets, so it is either refused or part of the new file.
+
+**The first sketch moved at once.** That would destroy what a restore needs: if the index is lost and the SSDs then hang for ten seconds, their frames are the only copy. A node now moves
+only when a heartbeat shows a leader that has the log. A node that starts without its SSD does not know its ID, and takes a new one. It waits for a *confirmed* leader, so that a
+cold start after a forgotten mount still succeeds once the SSD is there.
+
+**The old file.** A file in the data directory outranks the one on the SSD, and replaces it at the next start. That rule alone would believe the old SSD if it came back in place of its successor.
+So a move raises the sequence number by 2^48, and the marker stays on the data disk. The old file then counts as damaged, and loses its ID.
+
+**The price.** Until the segment is stored, the moved frames have fewer copies. One of 400 simulated seeds had two replicas, a failed flush on two SSDs, and the loss of most metadata disks a second later.
+The restore reported a gap, where the unmoved files would have had the frames. That is N failed SSDs, and the status shows the gap while it lasts.
+
+In `TestHistoryUnderSharedLogDirectoryFaults`, the SSDs of all four nodes fail at once under load. The machine was busy with other work.
+
+| Fault | Time until the store served again |
+|---|---|
+| Every request fails | 0.4 s in five runs. It can take 4 s more, if the node's heartbeat is being retried |
+| The nodes start on unreadable directories | 0.6 to 1.1 s in five runs |
+| Writes hang | 10, 15, 30, 31 and 31 s |
+| Writes hang, and an idle file is probed once a second | 15.1 and 15.2 s, with two seeds that had taken 30 s |
+
+A hang counts after 8 s, and the leader's call ends after 5 s. Without the probe, the nodes that had stored the pending frame noticed nothing until the next one, so the wait came twice.
+
 ## The data key
 
 A blob's key is fetched from the index when a disk lacks it. For a frame that would deadlock, since the index answers only when the frame

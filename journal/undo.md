@@ -41,3 +41,24 @@ The rounds were repeated on another such machine with 10,000 requests/s througho
 | 3 | 238 s | 18, 30 ms | 38, 73 ms | 197, 234 ms |
 
 A dry run took 4.7 s. The command keeps one page of 1,000 rows in flight. More was not tried, because that already meets the goal and the clients' commits wait behind it.
+
+## What the index remembers, and the speed of an undo
+
+A million deletes took 135 to 238 s on a virtual machine with 8 cores that also served 10,000 requests a second.
+
+The index remembers up to four million destroyed versions for about 16 hours, because [deleted keys must leave it](../docs/security.md). For an earlier time,
+the undo cannot name every lost key, and says so. A version keeps up to 8 former states of its tags and ACL, within 4 KiB.
+
+## When an undo is incomplete
+
+An undo cannot bring back a version that has expired or was deleted by its ID, so [keep applications from destroying versions](../docs/deploy.md#protect-the-bucket).
+It restores all other keys, prints each one that it cannot restore, and exits with 1.
+
+| Label | Meaning |
+|---|---|
+| `lost` | The version of that time has been destroyed. The key stays as it is |
+| `unknown` | The index no longer shows the key's state at that time. The key stays as it is |
+| `unknown-attributes` | The content is back as a private object, but its tags and ACL of that time are no longer recorded |
+
+The index remembers destroyed versions for about 16 hours, so an undo to an earlier time cannot name every lost key.
+After `restore --accept-loss`, it refuses a time within the lost period, unless you pass `--assume-no-lost-changes`.

@@ -92,8 +92,30 @@ through those 12 cores. CPU time is the suspected cause of both misses, and was 
 A log of 48 MiB leaves 36 MiB for uploads, and needs five fsyncs a second at 1,700 requests/s. That exceeds the roofline, and most writes then bypass the log. Gateways hedge some
 of those, which added 6% to the written bytes in the run at 45%. The emulator runs do not resolve the gain of the backlog in the queue time. Only the model shows it.
 
+[A full upload log](full-upload-log.md) supersedes these figures, the bypass of a full log and the constants above.
+
 ## Not built
 
 - **Filling the cache when a blob leaves the log,** instead of when it arrives. It would extend the cache by about 0.3 s of uploads, which matters only at the benchmark's scale.
-- **Waiting for space in a full log.** The PUT limit would force as many fsyncs as the direct writes do.
 - **Writing the disk from the buffer that read the log,** without a copy. The trace shows at most 0.4% of the disk's time in that gap.
+
+## When a write bypasses the log, and what follows each fault
+
+While the log is full, uploads wait for the hard disk to free space, and reads keep their latency. The default size holds five seconds of a hard disk's transfer rate.
+Beside reads, a disk writes about 90 MB/s. To absorb a faster burst, `--log-size` needs the burst's excess bytes, 256 MiB for the recovery log and about 100 MB more.
+
+A write goes straight to the hard disk when the SSD fails or takes longer than 80 ms, when the log is a minute behind, and when a full log has freed nothing for a second.
+
+Every uploaded byte is written to the SSD once, which `--flash-write-limit` does not count. A file of the log is removed within six seconds after the disk has
+its blobs, and [`check-erased`](../docs/deletes.md) waits for that.
+
+| Situation | What happens, and what you do |
+|---|---|
+| You add, change or remove `--log-dir` | The next start moves the uploads to the disk, and the recovery log to its new place. The former directory must be readable and writable, or absent |
+| You replace a working SSD | Stop its nodes, which empties their upload logs. Then replace it and start them |
+| Other files fill the SSD, or it is slow | Uploads go to the hard disks, and return to the SSD by themselves |
+| The SSD fails or hangs | The status names its nodes, which keep serving. The uploads that they cannot read are copied from other replicas, and their part of the recovery log [continues on the hard disks](tail-file.md#when-the-ssd-fails). Restart the nodes when the SSD is replaced |
+| The directory was emptied or rolled back, or its files are damaged | The node copies the uploads that it lacks from other replicas. It starts a new recovery log file, which counts as another log node's |
+| At a start, the directory is unreadable or hangs for 30 s, or `/etc/fstab` lists an SSD that is not mounted | The node runs without it and leaves it unchanged. Once a leader serves, it starts a new recovery log file on its hard disk. `check-erased` fails until the SSD is back or replaced, and the node is restarted |
+| At a start, a part of an upload file is unreadable | The node keeps that file, which may hold a last copy, and sends new uploads to the hard disk. `check-erased` fails until the SSD is readable, emptied or replaced, and the node is restarted |
+| The directory belongs to another disk | The node refuses to start. After replacing a hard disk, empty its log directory, which may still hold photos |

@@ -1,5 +1,7 @@
 # Write slots, and frames on busy disks
 
+[Where the hard disks' time goes](disk-time.md) has later changes and figures.
+
 ## Problem
 
 Six emulated hard disks without an SSD held about 300 requests/s of the photo feed within the limits, and the goal was 450. A trace at 450 requests/s accounts for a disk's time:
@@ -61,6 +63,24 @@ These runs also had the early writes, and commits that yielded to no read. The v
 
 The disks do 13 points less work, but the limits hold only up to about 350 requests/s, so the goal of 450 is missed. The PUT p99 is higher than in the table above, although the machine was less crowded.
 Dropping the early writes was therefore probably wrong, and they are the first thing to try again. The nodes also moved 21 to 134 MB to even out their bytes in these runs, against 19 and 42 MB before.
+
+## Early writes, again
+
+The writes of a slot now go to the disk once their transfer takes 20 ms, and only their fsync waits for the slot's end. These are single runs of 40 s at 450 requests/s with 400 photos, on four cores
+of a machine that had other work. The p99 varies by about 20 ms between equal runs, so only the median resolves the gain.
+
+| Variant | GET p99, ms | PUT p50, ms | PUT p99, ms | Disks busy |
+|---|--:|--:|--:|--:|
+| No early writes | 51 | 175 | 285 | 78% |
+| From 32 ms | 48 | 165 | 283 | 78% |
+| **From 20 ms** | 46 | 155 | 264 | 78% |
+| From 10 ms | 46 | 153 | 274 | 81% |
+| From 20 ms, with slots of 80 ms | 52 | 184 | 295 | 83% |
+| From 20 ms, with a frame that waits 4 ms instead of 10 | 54 | 172 | 319 | 82% |
+| From 20 ms, with commits that yield for 4 ms instead of 15 | 46 | 155 | 276 | 78% |
+
+With the scenario's 1,500 photos, fewer reads hit the page cache, and three runs had a PUT p99 of 281 to 319 ms. The goal of 450 requests/s is still missed. A PUT waits up to 100 ms for its slot,
+then for the slowest of three commits, and then for a frame, which alone has a p99 of about 100 ms, as the DELETEs show. Every shorter wait above cost more disk time than it saved.
 
 ## What was not obvious
 

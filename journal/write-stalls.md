@@ -74,3 +74,13 @@ That gives up a gain beside a frozen node. The figures are the PUT p99 of the wo
 `TestSaturatedDisksStayBusyEvenlyAndWithFewHedges` required 93% of 1,600 blobs, and its seeds gave as few as 1,476. The test was wrong. Its clock rounded every commit up, which took 3% from
 the disks, and it counted the start with empty queues. Without those two errors, 200 seeds of each variant gave at least 1,559 blobs and no hedge at 937dc59. The test now requires 95%,
 and fewer than 1% hedges instead of 5%.
+
+## One faulty disk of six
+
+One faulty disk of six [emulated hard disks](../docs/bench.md) leaves the clients within their limits. Each cell has the GET and the PUT p99 in three runs of 20 s on 8 cores.
+They used `scripts/bench-hard-disks.sh` with `set_slowdown 10 3` or `stall_disk 2s 3` in `EVENT`.
+
+| One disk | 225 requests/s without flash | 600 requests/s with 10% flash |
+|---|--:|--:|
+| Becomes ten times slower | 33 to 35 ms, and 150 to 163 ms | 34 to 39 ms, and 146 to 166 ms |
+| Stalls for 2 s of every 4 | 36 to 37 ms, and 164 to 204 ms | 34 to 35 ms, and 162 to 210 ms |

@@ -61,7 +61,7 @@ Two more changes follow from arithmetic, and were not measured alone. A gateway 
 unwritable partitions: with a uniform draw, the first node to return got 16 times its usual writes.
 
 Before the change of the substitutes' share, these single runs had 8,000 requests/s, and all data nodes shared 20 cores. The other roles kept 8 to 11 of their 12 cores busy even without a fault.
-[Zones](../docs/zones.md#measured-loss-of-a-zone) has the later runs, at half the rate.
+[The last table](#runs-with-up-to-3000-nodes) has the later runs, at half the rate.
 
 | Nodes | Fault | PUT p99 in the fault's second, ms | Later seconds over the limits | Slowest PUT, ms | Failed |
 |--:|---|--:|--:|--:|--:|
@@ -98,3 +98,24 @@ Substitutes copy no old data. When the zone returns, 80 of its nodes a second ta
 Each gets its usual share of the uploads from the start, and the substitutes keep the rest.
 A node that returns for the second time within a minute must first stay up for 10 s. A flapping zone thus keeps its substitutes, and
 its next failure pauses no upload.
+
+## Runs with up to 3,000 nodes
+
+`test/zoneloss` runs three zones 2 ms apart on one machine, and fails the one that has the leader and a second of five members for 7 s. These are single
+runs on 32 AMD EPYC cores, with 4,000 requests/s of 1 to 4 KiB and the disks in memory. No request failed. The limits are a p99 of 50 ms for GET and of 250 ms for PUT.
+
+| Data nodes | Fault | PUT p99 in the fault's second, ms | Further seconds over the limits | Slowest PUT, ms |
+|--:|---|--:|---|--:|
+| 30 | Freeze; cut; power loss | 305; 295; 453 | None | 313; 315; 469 |
+| 930 | Freeze; cut | 477; 391 | None | 492; 414 |
+| 930 | Power loss | 422 | One at the return, with a GET p99 of 64 ms | 438 |
+| 3,000 | Freeze | 524 | Four from the return on | 1,630 |
+| 3,000 | Cut | 475 | Six at the return | 4,293 |
+
+**The return of 1,000 nodes misses the limits there,** with all of them reconnecting on 8 cores. At 8,000 requests/s, the return missed them at 930 nodes too, and
+536 PUTs failed in one run with 3,000. [Separate hosts](time-of-a-fleet.md#a-zone-fails-at-227000s) missed them too. Hard disks were not measured.
+
+```sh
+go build -o photostore ./cmd/photostore && go build -o zoneloss ./test/zoneloss
+sudo taskset -c 0-11 ./zoneloss ./photostore /dev/shm/zones --data-nodes 3000 --data-node-cpus 12-19:20-25:26-31 --start-interval 10ms --outage 7s
+```

@@ -42,7 +42,7 @@ done >"$directory/windows.json"
 wait $!
 kill -CONT "$follower_pid"
 jq -rs --slurpfile load "$directory/load.json" --argjson tick_rate "$(getconf CLK_TCK)" 'group_by(.signal)[]
-  | (map($load[0].summary.series[.second][].succeeded) | add) as $requests
+  | (map($load[0].summary.series[.second][]?.succeeded) | add) as $requests
   | "\(if .[0].signal == "CONT" then "with" else "without" end) the follower: \($requests / length | round) requests/s, "
     + "\((map(.ticks) | add) / $tick_rate / $requests * 1e7 | round / 10) µs of CPU each"' "$directory/windows.json"
 

@@ -44,6 +44,28 @@ unmount_disks() {
   done
 }
 
+# prepare_cluster_directory puts the data nodes of a new cluster on the disks.
+prepare_cluster_directory() {
+  mkdir -p "$cluster_directory/flash" "$cluster_directory/ssd"
+  for number in $(seq $((disk_count + 1))); do
+    mkdir "$disks_directory/disk-$number/data"
+    ln -s "$disks_directory/disk-$number/data" "$cluster_directory/data-$number"
+    ln -s "$ssds_directory/disk-$number" "$cluster_directory/flash/data-$number"
+    if [ -n "${LOG_SIZE_MIB:-}" ]; then
+      mkdir "$ssds_directory/disk-$number/log"
+      ln -s "$ssds_directory/disk-$number/log" "$cluster_directory/ssd/data-$number"
+    fi
+  done
+}
+
+# sum_metrics PATTERN prints the sum over all running nodes of each metric whose name matches.
+sum_metrics() {
+  jq -r '.nodes[] | "url = http://\(.monitor_address)/metrics"' "$cluster_directory/cluster.json" |
+    { curl -s --noproxy '*' --max-time 2 --config - || true; } |
+    awk -v pattern="$1" '/^photostore_/ && $1 ~ pattern && $1 !~ /_bucket/ { sums[substr($1, 12)] += $2 }
+    END { for (name in sums) print name, sums[name] }' | sort
+}
+
 # compute_flash_bytes prints FLASH_BYTES, or FLASH_PERCENT of one disk's share of the preloaded replicas.
 compute_flash_bytes() {
   echo "${FLASH_BYTES:-$(awk -v bytes=$(($(compute_photo_bytes "$sizes") * photo_count * 3 / disk_count)) \
@@ -80,15 +102,21 @@ stop_jobs() {
 
 # measure_photo_feed [FLAGS OF photostore bench] preloads without the disks' delay, and measures with it.
 measure_photo_feed() {
-  local report=${REPORT:-$directory/report.json}
   preload_objects --seed $((RANDOM + 1)) --photos "$photo_count" --renditions --sizes "$sizes"
+  eval "${AFTER_PRELOAD:-}" >&2
+  measure_on_disks --mix get:60,put:8,delete:1 --keys newest:2,library:1 --warmup 2s --step-duration 5s \
+    --duration 20s "${scenario_flags[@]}" "$@"
+}
+
+# measure_on_disks [FLAGS OF photostore bench] sends load for the preloaded objects, with the disks' delay.
+measure_on_disks() {
+  local report=${REPORT:-$directory/report.json}
   set_slowdown 1
   sample_counters >"$directory/counters" &
   job_pids+=($!)
   eval "${EVENT:-}" >&2 &
   job_pids+=($!)
-  TZ=UTC run_generator "${objects[@]}" --skip-preload --mix get:60,put:8,delete:1 --keys newest:2,library:1 \
-    --warmup 2s --step-duration 5s --duration 20s --json "${scenario_flags[@]}" "$@" >"$report"
+  TZ=UTC run_generator "${objects[@]}" --skip-preload --json "$@" >"$report"
   stop_jobs
   eval "${AFTERWARDS:-}"
   set_slowdown 0

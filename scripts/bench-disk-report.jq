@@ -21,7 +21,8 @@ def round_tenths: . * 10 | round / 10;
   + (if $put_rate > 0 then "\(list_rates("flushes") | add / $put_rate | round_tenths) flushes/PUT, " else "" end)
   + "MB/s a disk: \(list_rates("read_bytes") | add / $disk_count / 1e6 | round_tenths) read, "
   + "\(list_rates("written_bytes") | add / $disk_count / 1e6 | round_tenths) written"
-  + (if ($window[0].flash_size_bytes // 0) > 0 and $get_count > 0 then
+  # The counters of a node that has stopped are missing from the last sample.
+  + (if ($window[0].flash_size_bytes // 0) > 0 and count("flash_size_bytes") == 0 and $get_count > 0 then
       "; flash: \(100 * count("flash_hits_total") / $get_count | round)% of the GETs, "
       + "written over \(count("flash_written_bytes_total") / $window[0].flash_size_bytes | round_tenths) times"
     else "" end),

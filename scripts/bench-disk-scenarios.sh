@@ -45,6 +45,9 @@ select_scenario() {
   local middle_photo_count=$((PHOTOS + rate * (warmup_seconds + seconds / 2) * 7 / 69 / 4))
   local ssd_bytes=$((middle_photo_count * $(compute_photo_bytes "$SIZES") * 3 * SSD_PERCENT / 100 / ${DISK_COUNT:-6}))
   log_size_mib=${LOG_SIZE_MIB:-$log_size_mib}
+  if ((log_size_mib == 0)); then
+    ssd_bytes=$((ssd_bytes + (extra_log_size_mib << 20))) extra_log_size_mib=0
+  fi
   : "${FLASH_BYTES:=$((ssd_bytes - (log_size_mib << 20)))}"
   LOG_SIZE_MIB=$((log_size_mib + extra_log_size_mib))
   if ((FLASH_BYTES < 2 ** 20)); then
@@ -52,6 +55,7 @@ select_scenario() {
     exit 2
   fi
   echo "each node has a cache of $((FLASH_BYTES >> 20)) MiB and a log of $LOG_SIZE_MIB MiB"
+  ((LOG_SIZE_MIB > 0)) || unset LOG_SIZE_MIB
 }
 
 scenario_flags=()

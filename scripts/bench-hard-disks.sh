@@ -15,7 +15,8 @@
 #                    +burst    five times the uploads for 10 s. Each log has 1,500 MiB beyond the 2%
 #                    +repair   the loss of a disk after 5 s, and its repair from 5 s later
 #                  RATE, DURATION_SECONDS, SSD_PERCENT and the variables below change a scenario. With SSDs it needs
-#                  50 GB of memory, or 30 GB with PHOTOS=1500 LOG_SIZE_MIB=24
+#                  50 GB of memory, or 30 GB with PHOTOS=1500 LOG_SIZE_MIB=24. LOG_SIZE_MIB=0 gives the cache all of
+#                  the SSD, for a release without a log
 #   DISK_COUNT     number of data nodes (default: 6). One more disk is mounted, for a node that joins
 #   DISK_SIZE_MIB  size of each disk, whose written part is held in memory (default: 8192)
 #   DISK_FLAGS     further flags of test/harddisks, such as --profile=reordering or --file-system=ext4
@@ -27,6 +28,7 @@
 #   FLASH_BYTES    size of each flash cache, in place of FLASH_PERCENT
 #   LOG_SIZE_MIB   size of each node's log directory, on the same SSD (default: none)
 #   BEFORE         shell commands that run before the preload
+#   AFTER_PRELOAD  shell commands that run after it, while the disks still have no delay
 #   EVENT          shell commands that run beside the load, such as 'sleep 10; set_slowdown 10 3' or
 #                  'sleep 10; kill -KILL $(list_pids name data-3)'
 #   AFTERWARDS     shell commands that run after the load, such as '$photostore status' or 'sum_metrics backfill'
@@ -41,27 +43,6 @@ if [ -n "${PHOTOSTORE:-}" ] && [ -z "${GENERATOR:-}" ]; then
   GENERATOR=$directory/generator
   build_program ./cmd/photostore "$GENERATOR"
 fi
-
-prepare_cluster_directory() {
-  mkdir -p "$cluster_directory/flash" "$cluster_directory/ssd"
-  for number in $(seq $((disk_count + 1))); do
-    mkdir "$disks_directory/disk-$number/data"
-    ln -s "$disks_directory/disk-$number/data" "$cluster_directory/data-$number"
-    ln -s "$ssds_directory/disk-$number" "$cluster_directory/flash/data-$number"
-    if [ -n "${LOG_SIZE_MIB:-}" ]; then
-      mkdir "$ssds_directory/disk-$number/log"
-      ln -s "$ssds_directory/disk-$number/log" "$cluster_directory/ssd/data-$number"
-    fi
-  done
-}
-
-# sum_metrics PATTERN prints the sum over all running nodes of each metric whose name matches.
-sum_metrics() {
-  jq -r '.nodes[] | "url = http://\(.monitor_address)/metrics"' "$cluster_directory/cluster.json" |
-    { curl -s --noproxy '*' --max-time 2 --config - || true; } |
-    awk -v pattern="$1" '/^photostore_/ && $1 ~ pattern && $1 !~ /_bucket/ { sums[substr($1, 12)] += $2 }
-    END { for (name in sums) print name, sums[name] }' | sort
-}
 
 sample_flash_counters() {
   if ((flash_bytes > 0)); then

@@ -28,18 +28,15 @@ measure_feed() {
 }
 
 measure_cpu() {
+  prepare_cluster_directory() { :; } # No disks are mounted.
   GATEWAY_CPUS=${server_cpus%%,*} server_cpus=${server_cpus#*,} start_cluster --gateways 1
   measure_overloads --photos 20000 --concurrency 128 --duration 20s "$@"
 }
 
 measure_disks() {
-  local number directory_flags=()
   mount_disks
-  for number in $(seq "$disk_count"); do
-    directory_flags+=(--node-flag "data-$number:--dir=$disks_directory/disk-$number/data")
-  done
   # With uniform keys, the gateways' small caches serve little more than the probe's thumbnail.
-  start_cluster --data-nodes "$disk_count" --node-flag gateway:--cache-size=32MiB "${directory_flags[@]}"
+  start_cluster --data-nodes "$disk_count" --node-flag gateway:--cache-size=32MiB
   measure_feed --concurrency 128 --seed 1 "$@" --preload-only
   set_slowdown 1
   measure_feed --concurrency 128 --seed 1 --duration 15s "$@" --skip-preload

@@ -5,7 +5,8 @@
 # Usage: scripts/bench-restore.sh [OBJECT_COUNT [UPLOAD_SECONDS [MEMBER_COUNT]]]
 #
 # Each million objects needs 0.8 GB of disk, and 0.15 GB for each member.
-# bench-functions.sh lists the environment variables.
+# METABENCH is the binary of test/metabench (default: built from this checkout).
+# bench-functions.sh lists the other environment variables.
 set -euo pipefail
 source "$(dirname "$0")/bench-functions.sh"
 object_count=${1:-10000000} upload_seconds=${2:-10} member_count=${3:-3}
@@ -26,13 +27,14 @@ wait_until_recoverable() {
 
 measure_seconds_since() { jq -n "(now - $1) * 10 | round / 10"; }
 
-build_program ./test/metabench "$directory/metabench"
+metabench=${METABENCH:-$directory/metabench}
+[ -n "${METABENCH:-}" ] || build_program ./test/metabench "$metabench"
 start_cluster --meta-nodes "$member_count" --data-nodes 3 --gateways 1 --partitions 65536
 wait_until_recoverable
 # The data nodes would otherwise search for the bytes of the loaded objects.
 "$photostore" background pause >/dev/null
 "$photostore" dev stop --dir "$cluster_directory" >/dev/null
-"$directory/metabench" fill --objects "$object_count" "$cluster_directory"/meta-*/
+"$metabench" fill --objects "$object_count" "$cluster_directory"/meta-*/
 start_nodes "${members[@]}" data-{1..3} gateway-1
 wait_until_recoverable
 

@@ -5,6 +5,7 @@
 #
 #   operations  small objects: the highest rate, the 60:8 mix, GET, LIST, PUT, DELETE
 #   photos      2 MiB objects: GET hot and uniform, the 60:8 mix, PUT
+#   uploads     parts of 8 MiB on 1 and 10 connections, and PUTs of 2 MiB
 #   originals   uniform GETs of 2 MiB, then a mix with ranges on sizes up to 40 MiB
 #   renditions  the 60:8 mix and its highest rate, on four sizes of each photo from 14 KiB to 2 MiB
 #   shapes      newest, viral, ranges, renditions, signed payloads, HTTPS
@@ -13,13 +14,14 @@
 #   overload    twice PEAK_RATE
 #
 # Environment, in addition to that of bench-functions.sh:
+#   FLOOD          binary of test/flood, for uploads (default: built from this checkout)
 #   PEAK_RATE      highest rate of the main job, for faults and overload
 #   DURATION       measured seconds of a closed loop (default: 3)
 #   SMALL_COUNT    preloaded small objects (default: 50000)
 #   PHOTO_COUNT    preloaded objects of 2 MiB (default: 1000)
 #   SMALL_CLIENTS  clients of a closed loop with small objects (default: 512)
 #   PHOTO_CLIENTS  clients of a closed loop with large objects or listings (default: 64)
-#   EXTERNAL_PIDS  process IDs of a running S3 store, comma-separated. The first four groups then
+#   EXTERNAL_PIDS  process IDs of a running S3 store, comma-separated. The first five groups then
 #                  measure the store at S3_ENDPOINTS instead of a new cluster.
 set -euo pipefail
 source "$(dirname "$0")/bench-functions.sh"
@@ -74,6 +76,20 @@ measure_photos() {
   measure_closed_loop 2MiB-get-hot "$photo_clients" --mix get --keys zipf
   measure_closed_loop 2MiB-get-uniform "$photo_clients" --mix get --keys uniform
   measure_closed_loop 2MiB-mix "$photo_clients"
+  measure_closed_loop 2MiB-put "$photo_clients" --mix put
+}
+
+measure_uploads() {
+  local flood=${FLOOD:-$directory/flood} connection_count
+  if [ -z "${FLOOD:-}" ]; then build_program ./test/flood "$flood"; fi
+  for connection_count in 1 10; do
+    prepare_store
+    taskset -c "$generator_cpus" "$flood" part "$connection_count" --endpoint "${S3_ENDPOINTS%%,*}" \
+      --duration "${DURATION:-3}s" | awk -v name="parts-on-$connection_count" \
+      '{ split($1, rate, /[:\/]/); printf "%s %.0fMB/s %s\n", name, (rate[1] == 200) * rate[2] * 8.388608, $0 }'
+  done
+  prepare_store
+  preload_objects "${large_objects[@]}" --photos 100
   measure_closed_loop 2MiB-put "$photo_clients" --mix put
 }
 

@@ -4,7 +4,8 @@
 #
 # Usage: scripts/bench-wrk.sh [CONNECTIONS [SECONDS]]
 #
-# It needs wrk and python3. bench-functions.sh lists the environment variables.
+# It needs wrk and python3. OBJECT_COUNT objects are preloaded (default: 50000).
+# bench-functions.sh lists the other environment variables.
 set -euo pipefail
 scripts=$(dirname "$0")
 source "$scripts/bench-functions.sh"

@@ -25,7 +25,7 @@ fi
 run_test() {
 	local seed=$1 test=$2 evidence_directory=$output_directory/$1/$2
 	local loses_power=false
-	[[ $test != TestHistoryUnderDisasters && $test != *LogDirectory* ]] || loses_power=$can_lose_power
+	[[ $test != TestHistoryUnderDisasters && $test != *Coding* && $test != *Library* && $test != *LogDirectory* ]] || loses_power=$can_lose_power
 	mkdir -p "$evidence_directory"
 	if ! go test ./test/faults -run="$test" -count=1 -v -timeout=1h -exec="$unshare_command" \
 		-args -namespaces -seed="$seed" -episodes=20 -groups=16 -max-archive-lag=1s -evidence="$evidence_directory" \
@@ -33,13 +33,19 @@ run_test() {
 		echo "seed $seed of $test FAILED: see $evidence_directory"
 		return 1
 	fi
+	if grep --quiet 'no tests to run' "$evidence_directory/test.log"; then
+		echo "$test matches no test of test/faults" >&2
+		return 1
+	fi
 	echo "seed $seed of $test passed"
 }
 
-all_tests=(TestHistoryUnder{Disasters,Faults,LogDirectoryFaults,LogDirectoryBacklog,ZoneFaults,Confirmation}
-	TestRecoveryUnderFaults TestPartialFaults TestStatusUnderOverwrittenLogDirectoryTails)
-# Each test gets eight cores.
-max_running_count=$((($(nproc) + 7) / 8)) pids=() exit_status=0
+all_tests=(TestHistoryUnder{Disasters,Faults,LogDirectoryFaults,LogDirectoryBacklog,SharedLogDirectoryFaults}
+	TestHistoryUnder{ZoneFaults,Confirmation,Coding}
+	TestLibrary{UnderFaults,Rewinds,LastResort} Test{Recovery,UnrecordedOperations}UnderFaults TestPartialFaults
+	TestStatusUnderOverwrittenLogDirectoryTails)
+# Each test gets about five cores.
+max_running_count=$((($(nproc) + 4) / 5)) pids=() exit_status=0
 for seed in $(seq "$first_seed" "$last_seed"); do
 	for test in ${FAULT_TESTS:-${all_tests[*]}}; do
 		run_test "$seed" "$test" &
@@ -53,6 +59,6 @@ done
 for pid in "${pids[@]}"; do
 	wait "$pid" || exit_status=1
 done
-cat "$output_directory"/*/*/test.log | grep -oE ' (faults|checked|indeterminate|wrong_groups|restores|checksums|lost_caches|large_puts|undos|erasures|mirrored)=[0-9]+' |
+cat "$output_directory"/*/*/test.log | { grep -oE ' (faults|checked|indeterminate|wrong_groups|restores|checksums|lost_caches|large_puts|undos|erasures|mirrored)=[0-9]+' || true; } |
 	awk -F= '{ totals[$1] += $2 } END { for (name in totals) printf "%s=%d", name, totals[name]; print "" }'
 exit $exit_status

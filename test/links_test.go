@@ -95,7 +95,7 @@ func TestCheckLinkFindsMissingFilesAndAnchors(t *testing.T) {
 
 func TestEveryLinkOfTheManualHasATarget(t *testing.T) {
 	repository, linkCount := os.DirFS(harness.GetRepositoryRoot()), 0
-	for _, name := range listFiles(t, repository, ".md", "README.md", "CHANGELOG.md", "docs") {
+	for _, name := range listFiles(t, repository, ".md", "README.md", "CHANGELOG.md", "docs", "examples") {
 		destinations, _ := parsePage(readFile(t, repository, name))
 		for _, destination := range destinations {
 			if err := checkLink(repository, name, destination); err != nil {

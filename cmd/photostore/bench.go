@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"photostore/internal/base/descriptors"
+	"photostore/internal/base/gccredit"
 	"photostore/internal/base/textfile"
 	"photostore/internal/ops/bench"
 )
@@ -113,9 +114,14 @@ func (c *benchRunCommand) Validate() error {
 	return nil
 }
 
+// generatorCollectorCredit keeps a collection from stopping the generator, which would count as the store's latency.
+// The runtime adds stacks to the live heap, so it also makes collections rare.
+const generatorCollectorCredit = 64 << 20
+
 func (c *benchRunCommand) Run(ctx context.Context) error {
 	// The heap is small, so the default would collect many times a second and delay requests.
 	debug.SetGCPercent(800)
+	gccredit.Reserve(generatorCollectorCredit)
 	descriptors.ReserveTable()
 	if c.Workload.Seed == 0 {
 		c.Workload.Seed = 1 + rand.Uint64N(1e9)

@@ -17,8 +17,8 @@ import (
 	"photostore/internal/ops/fsck"
 )
 
-// consoleTimeout bounds a request, a response and an idle connection.
-const consoleTimeout = 30 * time.Second
+// httpTimeout bounds a request, a response and an idle connection.
+const httpTimeout = 30 * time.Second
 
 // These let the next report of an outage arrive before the page discards the last one, after 3 s.
 const (
@@ -56,10 +56,12 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 		return err
 	}
 
-	server := &http.Server{
-		Handler:     console.NewHandler(token, &consoleCluster{flags: &c.clusterFlags, client: client}),
-		ReadTimeout: consoleTimeout, WriteTimeout: consoleTimeout,
-	}
+	return serveHTTP(ctx, listener, console.NewHandler(token, &consoleCluster{flags: &c.clusterFlags, client: client}))
+}
+
+// serveHTTP returns nil once ctx has ended.
+func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	server := &http.Server{Handler: handler, ReadTimeout: httpTimeout, WriteTimeout: httpTimeout}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -114,6 +114,7 @@ func (c *finishRestoreCommand) runSteps(
 		}
 		fmt.Fprintf(output, "Dropped %d versions and %d unfinished uploads whose bytes are on no disk.\n",
 			report.Dropped.VersionCount, report.Dropped.UploadCount)
+		writeRewrittenCount(output, report.Dropped, false)
 	}
 	if report.Salvage, err = c.runSalvage(ctx, client, newObjectStore(client).writeVersion); err != nil {
 		return err
@@ -125,6 +126,10 @@ func (c *finishRestoreCommand) runSteps(
 	if !status.Settings.NeedsSalvage && !status.Settings.CollectionEnabled {
 		return errors.New("the late disks are salvaged, but an operator has turned collection off; " +
 			"run `photostore collection on`")
+	}
+	// The partitions of those versions would never be verified.
+	if err := checkLockedLosses(report.Dropped); err != nil {
+		return fmt.Errorf("%w; until then, only `photostore collection on --force` reclaims space", err)
 	}
 	if !status.Settings.CollectionEnabled {
 		if err := waitForVerifiedCopies(ctx, client); err != nil {
@@ -158,7 +163,8 @@ func waitForVerifiedCopies(ctx context.Context, client *metaclient.Client) error
 	return waitWithProgress(ctx, func() (*ring.Map, error) { return client.RefreshMap(ctx) },
 		func(placementMap *ring.Map) (string, bool, error) {
 			count := placementMap.CountPartitionsBelow(placementMap.GetReplicaCount())
-			return fmt.Sprintf("%d partitions still lack verified copies (see `photostore status`); "+
-				"`photostore open` need not wait for them", count), count == 0, nil
+			message := selectText(count > 0, fmt.Sprint(count, " partitions"), "some stripe groups") +
+				" still lack verified copies (see `photostore status`); `photostore open` need not wait for them"
+			return message, placementMap.CheckCollectionSafety() == nil, nil
 		})
 }

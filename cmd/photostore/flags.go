@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/user"
 	"strconv"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -104,7 +105,8 @@ type byteSize int64
 
 func (s *byteSize) UnmarshalText(text []byte) error {
 	size, err := humanize.ParseBytes(string(text))
-	if err != nil || size > math.MaxInt64 {
+	isRoundedToZero := size == 0 && strings.ContainsAny(string(text), "123456789")
+	if err != nil || size > math.MaxInt64 || isRoundedToZero {
 		return fmt.Errorf("%q is not a size such as 512MiB or 2GB", text)
 	}
 	*s = byteSize(size)

@@ -16,11 +16,16 @@ import (
 	"photostore/internal/ops/fsck"
 )
 
+const defaultFsckWorkerCount = 8
+
 type fsckCommand struct {
 	adminFlags
 	Deep              bool          `help:"Read and verify every byte of every copy."`
 	MaxFindings       uint32        `default:"100" help:"Number of findings to list for each kind of fault. The counts are always complete."`
-	CollectionTimeout time.Duration `default:"10s" help:"How long to wait for the deletion of a copy that is due for collection before counting it as an orphan."`
+	CollectionTimeout time.Duration `default:"10s" help:"How long to wait for the deletion of a copy that is due for collection before counting it as an orphan. The wait continues while its data node is catching up."`
+	Workers           uint8         `help:"Number of batches to check at once. The default is 8, and 1 with --deep."`
+	MaxRate           uint32        `default:"1500000" help:"Most rows of the index to read in a second. Each object has at least two. 0 means no limit."`
+	ProgressFile      string        `type:"path" placeholder:"FILE" help:"Store the progress in FILE, and continue from it if it exists. A complete audit deletes it."`
 }
 
 func (c *fsckCommand) Run(ctx context.Context) error {
@@ -29,9 +34,14 @@ func (c *fsckCommand) Run(ctx context.Context) error {
 		return incompleteAuditError{err}
 	}
 	defer client.Close()
+	workerCount := cmp.Or(int(c.Workers), defaultFsckWorkerCount)
+	if c.Deep && c.Workers == 0 {
+		workerCount = 1 // One worker keeps every disk busy.
+	}
 	printProgress := newProgressPrinter()
 	report, err := fsck.Run(ctx, client, fsck.Options{
 		Deep: c.Deep, MaxFindings: int(c.MaxFindings), CollectionTimeout: c.CollectionTimeout,
+		WorkerCount: workerCount, MaxRate: int(c.MaxRate), ProgressFile: c.ProgressFile,
 		OnProgress: func(objects, copies int64) {
 			if !c.JSON {
 				printProgress("checked %d objects, listed %d copies", objects, copies)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
@@ -20,7 +23,8 @@ type keyCommand struct {
 	Create keyCreateCommand `cmd:"" help:"Create an access key and print its secret, which is never shown again."`
 	Import keyImportCommand `cmd:"" help:"Add an existing access key of another store. Its secret is read from standard input."`
 	List   keyListCommand   `cmd:"" help:"List the access keys and their rights."`
-	Revoke keyRevokeCommand `cmd:"" help:"Revoke an access key. Every gateway refuses its next request."`
+	Limit  keyLimitCommand  `cmd:"" help:"Limit the requests and the bandwidth of an access key and its sessions."`
+	Revoke keyRevokeCommand `cmd:"" help:"Revoke an access key and its sessions. Every gateway refuses its next request."`
 }
 
 // keyDescription is an access key in the commands' output.
@@ -34,12 +38,19 @@ type keyDescription struct {
 	Prefixes          []string            `json:"prefixes,omitempty"`
 	DeniesDeletes     bool                `json:"denies_deletes,omitempty"`
 	DeniesDestruction bool                `json:"denies_destroy,omitempty"`
+	// ARN names the key in a policy.
+	ARN               string           `json:"arn"`
+	Role              *roleDescription `json:"role,omitempty"`
+	RequestsPerSecond int64            `json:"requests_per_second,omitempty"`
+	BytesPerSecond    int64            `json:"bytes_per_second,omitempty"`
 }
 
 func describeKey(key model.AccessKey) keyDescription {
 	description := keyDescription{ID: key.ID, Secret: key.Secret, Name: key.Name, Rights: map[string][]string{}}
 	description.Prefixes, description.DeniesDeletes = key.Prefixes, key.DeniesDeletes
 	description.DeniesDestruction = key.DeniesDestruction
+	description.ARN, description.Role = key.GetARN(), describeRole(key.Role)
+	description.RequestsPerSecond, description.BytesPerSecond = key.Limits.RequestsPerSecond, key.Limits.BytesPerSecond
 	if key.CreatedAt != 0 {
 		description.CreatedAt = time.UnixMilli(key.CreatedAt).UTC()
 	}
@@ -63,7 +74,21 @@ func (d keyDescription) formatRights() string {
 	if d.DeniesDestruction {
 		entries = append(entries, "deny-destroy")
 	}
+	if d.Role != nil {
+		entries = append(entries, "by the role's policy")
+	}
 	return strings.Join(entries, " ")
+}
+
+func (d keyDescription) formatLimits() string {
+	var entries []string
+	if d.RequestsPerSecond > 0 {
+		entries = append(entries, fmt.Sprint(d.RequestsPerSecond, " requests/s"))
+	}
+	if d.BytesPerSecond > 0 {
+		entries = append(entries, humanize.IBytes(uint64(d.BytesPerSecond))+"/s")
+	}
+	return cmp.Or(strings.Join(entries, ", "), "none")
 }
 
 func listKeys(ctx context.Context, client *metaclient.Client) ([]keyDescription, error) {
@@ -73,6 +98,15 @@ func listKeys(ctx context.Context, client *metaclient.Client) ([]keyDescription,
 		descriptions = append(descriptions, describeKey(key))
 	}
 	return descriptions, err
+}
+
+func findKey(ctx context.Context, client *metaclient.Client, id string) (keyDescription, error) {
+	keys, err := listKeys(ctx, client)
+	if index := slices.IndexFunc(keys, func(key keyDescription) bool { return key.ID == id }); index >= 0 {
+		return keys[index], err
+	}
+	return keyDescription{}, cmp.Or(err,
+		fmt.Errorf("no access key has the ID %q; `photostore key list` shows the IDs", id))
 }
 
 type keyListCommand struct{ adminFlags }
@@ -91,9 +125,10 @@ func (c *keyListCommand) Run(ctx context.Context) error {
 		return printJSON(keys)
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "ACCESS KEY ID\tNAME\tCREATED\tRIGHTS")
+	fmt.Fprintln(table, "ACCESS KEY ID\tNAME\tCREATED\tRIGHTS\tLIMITS")
 	for _, key := range keys {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", key.ID, key.Name, key.CreatedAt.Format(time.RFC3339), key.formatRights())
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n",
+			key.ID, key.Name, key.CreatedAt.Format(time.RFC3339), key.formatRights(), key.formatLimits())
 	}
 	return table.Flush()
 }
@@ -109,20 +144,16 @@ func (c *keyRevokeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	keys, err := listKeys(ctx, client)
+	key, err := findKey(ctx, client, c.ID)
 	if err != nil {
 		return err
-	}
-	index := slices.IndexFunc(keys, func(key keyDescription) bool { return key.ID == c.ID })
-	if index < 0 {
-		return fmt.Errorf("no access key has the ID %q; `photostore key list` shows the IDs", c.ID)
 	}
 	if _, err := client.Commit(ctx, indexcmd.Command{RevokeAccessKey: &c.ID}); err != nil {
 		return err
 	}
 	if c.JSON {
-		return printJSON(keys[index])
+		return printJSON(key)
 	}
-	fmt.Printf("Revoked %s and every URL that it signed.\n", c.ID)
+	fmt.Printf("Revoked %s, its sessions and every URL that it signed.\n", c.ID)
 	return nil
 }

@@ -36,15 +36,20 @@ type commandLine struct {
 
 	Status     statusCommand     `cmd:"" help:"Show whether the data is safe, what is moving, and what to do next."`
 	Console    consoleCommand    `cmd:"" help:"Serve a read-only web page of the status."`
+	Discovery  discoveryCommand  `cmd:"" help:"Serve the nodes' monitoring addresses to Prometheus."`
 	Node       nodeCommand       `cmd:"" help:"List, retire and weight data nodes, and check that they may be stopped."`
 	Replicas   replicasCommand   `cmd:"" help:"Change the number of copies of each object, online."`
+	Cold       coldCommand       `cmd:"" help:"Move objects to their storage classes and into stripes now."`
 	Object     objectCommand     `cmd:"" help:"Locate the copies of an object, and remove objects without any."`
 	Background backgroundCommand `cmd:"" help:"Cap, pause and resume repair and rebalancing."`
 	Collection collectionCommand `cmd:"" help:"Turn garbage collection on or off."`
 	Upgrade    upgradeCommand    `cmd:"" help:"Show the release of each node, and finalize an upgrade that was held."`
 	Clock      clockCommand      `cmd:"" help:"Correct the cluster time."`
-	Bucket     bucketCommand     `cmd:"" help:"Show how much each bucket holds."`
-	Key        keyCommand        `cmd:"" help:"Create, list and revoke S3 access keys."`
+	Bucket     bucketCommand     `cmd:"" help:"Show how much each bucket holds, and set its quota."`
+	Inventory  inventoryCommand  `cmd:"" help:"List the buckets' inventories, and write their reports."`
+	Key        keyCommand        `cmd:"" help:"Create, list, limit and revoke S3 access keys."`
+	Role       roleCommand       `cmd:"" help:"Let the users of an OpenID Connect issuer get temporary credentials."`
+	Notify     notifyCommand     `cmd:"" help:"Add, list and remove the destinations of S3 events."`
 	DataKey    dataKeyCommand    `cmd:"" help:"List, rotate and verify the keys that encrypt objects at rest."`
 
 	Member        memberCommand        `cmd:"" help:"List, add and remove metadata nodes, and move leadership."`

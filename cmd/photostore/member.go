@@ -176,7 +176,18 @@ func (c *memberConfirmCommand) Run(ctx context.Context) error {
 	return err
 }
 
-type memberVerifyCommand struct{ adminFlags }
+type memberVerifyCommand struct {
+	adminFlags
+	Resume bool `help:"Start no comparison: wait for the one in progress, or report the last one."`
+}
+
+// findNewestChecksum returns the log index of the newest comparison that a member has finished.
+func findNewestChecksum(members []wire.MemberStatus) (index model.LogIndex) {
+	for _, member := range members {
+		index = max(index, model.LogIndex(member.Checksum.Index))
+	}
+	return index
+}
 
 var errNoMajorityChecksum = errors.New("no majority has the same index, so the group has stopped answering")
 
@@ -200,7 +211,11 @@ func (c *memberVerifyCommand) Run(ctx context.Context) error {
 	defer cancel(nil)
 	var index *model.LogIndex
 	members, err := c.runMemberAction(ctx, func(client *metaclient.Client, members []wire.MemberStatus) (err error) {
-		index, err = metaclient.CallLeader(ctx, client, wire.MethodRequestChecksum, &rpc.Empty{})
+		if c.Resume {
+			index = new(findNewestChecksum(members))
+		} else {
+			index, err = metaclient.CallLeader(ctx, client, wire.MethodRequestChecksum, &rpc.Empty{})
+		}
 		if err != nil {
 			return err
 		}
@@ -221,6 +236,11 @@ func (c *memberVerifyCommand) Run(ctx context.Context) error {
 	})
 	if cause := context.Cause(ctx); errors.Is(cause, errNoMajorityChecksum) {
 		return cause
+	}
+	if c.Resume && err == nil {
+		if index = new(findNewestChecksum(members)); *index == 0 {
+			return errors.New("no running member has made a comparison since its start; omit --resume")
+		}
 	}
 	for _, member := range members {
 		if member.IsCorrupt {

@@ -34,15 +34,16 @@ type mirrorCommand struct {
 }
 
 type mirrorRunCommand struct {
-	Buckets     []string      `arg:"" name:"bucket" help:"Buckets to mirror. SOURCE=TARGET gives one another name at the destination."`
-	To          string        `required:"" placeholder:"URL" help:"S3 endpoint of the destination."`
-	Dir         string        `required:"" type:"path" help:"Directory of the mirror's queue."`
-	Region      string        `default:"us-east-1" env:"AWS_REGION" help:"Region of the destination."`
-	DeleteDelay time.Duration `help:"Time for which the destination keeps an object that the source has deleted."`
-	SkipACLs    bool          `name:"skip-acls" help:"Make every object private, for a destination that refuses public ACLs."`
-	Concurrency int           `default:"2048" help:"Most changed objects in flight. It needs to exceed the write rate times the latency of a PUT to the destination."`
-	Archive     string        `type:"existingdir" placeholder:"DIRECTORY" help:"Directory of photostore backup --follow. After a long stop, the mirror reads the missed changes there instead of comparing every object."`
-	RecoveryKey string        `type:"existingfile" placeholder:"FILE" help:"The recovery key, if the archive is encrypted."`
+	Buckets        []string      `arg:"" name:"bucket" help:"Buckets to mirror. SOURCE=TARGET gives one another name at the destination."`
+	To             string        `required:"" placeholder:"URL" help:"S3 endpoint of the destination."`
+	Dir            string        `required:"" type:"path" help:"Directory of the mirror's queue."`
+	Region         string        `default:"us-east-1" env:"AWS_REGION" help:"Region of the destination."`
+	DeleteDelay    time.Duration `help:"Time for which the destination keeps an object that the source has deleted."`
+	SkipACLs       bool          `name:"skip-acls" help:"Make every object private, for a destination that refuses public ACLs."`
+	StorageClasses bool          `help:"Upload each object in the storage class that it has then. By default the destination chooses."`
+	Concurrency    int           `default:"2048" help:"Most changed objects in flight. It needs to exceed the write rate times the latency of a PUT to the destination."`
+	Archive        string        `type:"existingdir" placeholder:"DIRECTORY" help:"Directory of photostore backup --follow. After a long stop, the mirror reads the missed changes there instead of comparing every object."`
+	RecoveryKey    string        `type:"existingfile" placeholder:"FILE" help:"The recovery key, if the archive is encrypted."`
 	clusterFlags
 	nodeFlags
 }
@@ -67,6 +68,7 @@ func (c *mirrorRunCommand) parseBuckets() (map[string]string, error) {
 func (c *mirrorRunCommand) buildConfig() (config mirror.Config, err error) {
 	config = mirror.Config{
 		Directory: c.Dir, DeleteDelay: c.DeleteDelay, SkipsACLs: c.SkipACLs, Concurrency: c.Concurrency,
+		SendsStorageClasses: c.StorageClasses,
 		Destination: mirror.DestinationConfig{
 			Endpoint: strings.TrimSuffix(c.To, "/"), Region: c.Region,
 			AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),

@@ -66,6 +66,20 @@ func findLocalHost(peers []string) (host string, failures error) {
 	return "", failures
 }
 
+// getMonitorAddress returns the address at which other hosts reach /metrics. A wildcard host becomes this
+// host's address on the route to peers. The result is empty if there is no such route.
+func (n *nodeEnvironment) getMonitorAddress(peers ...string) string {
+	host, port, _ := net.SplitHostPort(n.telemetry.Address.String()) // A TCP address has a port.
+	if isWildcardHost(host) {
+		var err error
+		if host, err = findLocalHost(peers); err != nil {
+			n.logger.Warn("service discovery omits this node; give --monitor-listen a host", "error", err)
+			return ""
+		}
+	}
+	return net.JoinHostPort(host, port)
+}
+
 // completeAddresses sets the defaults of --listen and --advertise. A node that listens on every
 // interface advertises the one that reaches the metadata nodes.
 func (c *dataCommand) completeAddresses() error {

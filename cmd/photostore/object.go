@@ -43,17 +43,26 @@ func (c *objectLocateCommand) Run(ctx context.Context) error {
 		fmt.Println("It is empty, so only the index holds it.")
 		return nil
 	}
-	fmt.Printf("%d of %d copies are intact; %s\n\n", location.IntactCopyCount, location.ReplicaCount,
+	fmt.Printf("%s; %s\n\n", describeIntactCopies(location),
 		selectText(location.IsVerified, "every byte was verified", "give --deep to verify every byte"))
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "BLOB\tPARTITION\tNODE\tZONE\tRACK\tHOST\tCOPY")
 	for _, blob := range location.Blobs {
 		for _, stored := range blob.Copies {
-			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", blob.ID, blob.Partition, stored.Node,
-				formatLabel(stored.Zone), formatLabel(stored.Rack), formatLabel(stored.Host), stored.State)
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s%s\n", blob.ID, stored.Partition, stored.Node,
+				formatLabel(stored.Zone), formatLabel(stored.Rack), formatLabel(stored.Host), stored.State,
+				selectText(blob.Stripe == nil, "", " ("+stored.Content+" fragment)"))
 		}
 	}
 	return table.Flush()
+}
+
+func describeIntactCopies(location *fsck.Location) string {
+	if stripe := location.WeakestStripe; stripe != nil {
+		return fmt.Sprintf("It is erasure-coded with %s: %d of %d fragments are intact, and any %d suffice",
+			stripe.Code, stripe.IntactFragmentCount, stripe.FragmentCount, stripe.RequiredFragmentCount)
+	}
+	return fmt.Sprintf("%d of %d copies are intact", location.IntactCopyCount, location.ReplicaCount)
 }
 
 // formatObjectName returns BUCKET/KEY, as a quoted Go string if it has unprintable characters or quotes.

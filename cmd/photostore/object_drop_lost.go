@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"photostore/internal/cluster/metaclient"
@@ -17,7 +19,7 @@ type objectDropLostCommand struct {
 }
 
 func (c *objectDropLostCommand) Run(ctx context.Context) error {
-	client, err := c.connect()
+	client, err := c.connectForObjects()
 	if err != nil {
 		return err
 	}
@@ -37,11 +39,28 @@ func (c *objectDropLostCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.JSON {
-		return printJSON(report)
+		return errors.Join(printJSON(report), checkLockedLosses(report))
 	}
 	fmt.Fprintf(os.Stderr, "%s %d versions and %d unfinished uploads whose bytes are on no disk.\n",
 		selectText(c.DryRun, "Would drop", "Dropped"), report.VersionCount, report.UploadCount)
-	return nil
+	writeRewrittenCount(os.Stderr, report, c.DryRun)
+	return checkLockedLosses(report)
+}
+
+// checkLockedLosses takes nil for no report.
+func checkLockedLosses(report *salvage.DropReport) error {
+	if report == nil || report.LockedCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d versions without bytes stay, because Object Lock protects them; bring back a disk that has "+
+		"them, or repeat this once their legal hold is removed and their retention has ended", report.LockedCount)
+}
+
+func writeRewrittenCount(output io.Writer, report *salvage.DropReport, isDryRun bool) {
+	if report.RewrittenCount > 0 {
+		fmt.Fprintf(output, "%s %d versions again whose bytes were in stripes that the index lacks.\n",
+			selectText(isDryRun, "Would store", "Stored"), report.RewrittenCount)
+	}
 }
 
 func runDropLost(
@@ -49,5 +68,10 @@ func runDropLost(
 ) (*salvage.DropReport, error) {
 	printProgress := newProgressPrinter()
 	options.OnProgress = func(objectCount int64) { printProgress("looked for the bytes of %d versions", objectCount) }
+	options.ReplaceBlobs = newObjectStore(client).writers.ReplaceBlobs
+	options.OnLockedVersion = func(version fsck.LostVersion) {
+		fmt.Fprintf(os.Stderr, "locked\t%s\t%s\n",
+			version.VersionID, formatObjectName(version.Bucket, version.Object.Key))
+	}
 	return salvage.DropLostObjects(ctx, client, options)
 }

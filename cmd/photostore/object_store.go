@@ -24,7 +24,9 @@ type objectStore struct {
 // newObjectStore needs a client from connectForObjects.
 func newObjectStore(client *metaclient.Client) *objectStore {
 	keys := keyring.New(client)
-	blobs := dataclient.New(dataclient.Config{Maps: client, Transport: client.GetTransport(), Keys: keys})
+	blobs := dataclient.New(dataclient.Config{
+		Maps: client, Transport: client.GetTransport(), Keys: keys, Stripes: client,
+	})
 	newStore := func() *objects.Store {
 		return objects.NewStore(client, blobs, keys, objects.NewMemory(maxTransferCount*2*model.MaxBlobSize, nil, nil))
 	}

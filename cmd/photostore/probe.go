@@ -97,6 +97,14 @@ func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Cl
 			Remedy:  "start them, or confirm that no metadata disk was rolled back",
 			Command: "photostore member confirm",
 		})
+	} else if _, details, isOutdated := strings.Cut(cause.Error(), wire.MissingEntriesReason); isOutdated {
+		service.Reason = wire.MissingEntriesReason
+		silentNodes, _, _ := strings.Cut(details, ";")
+		status.Advice = append(status.Advice, statusapi.Advice{
+			Problem: wire.MissingEntriesReason + silentNodes,
+			Remedy:  "start them; unless the group then serves, rebuild the index from the data nodes",
+			Command: "photostore restore",
+		})
 	} else {
 		// A majority answers lookups without a leader.
 		mayServeReads = 2*len(namesByState["up"]) > len(status.MetaNodes)

@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"photostore/internal/base/wait"
@@ -96,10 +99,15 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	}
 	transport := rpc.NewClient(credentials)
 	defer transport.Close()
+	var silentAddresses []string
+	if !c.DryRun || c.Directory == "" { // The preview of a backup needs no metadata node.
+		silentAddresses = c.removeSilentAddresses(ctx, transport)
+	}
 	request := &wire.RestoreRequest{
 		Addresses: c.Meta, Directory: cmp.Or(c.Revert, c.Directory), RecoveryKey: wire.SecretText(recoveryKeyText),
 		AcceptsLoss: c.AcceptLoss, AreFormerMembersStopped: c.FormerMembersStopped,
 		Cluster: model.ClusterID(c.ClusterID), GivesUpSilentNodes: c.GiveUpSilentNodes,
+		SilentAddresses: silentAddresses,
 	}
 	switch {
 	case c.isRewind():
@@ -130,6 +138,35 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 	}
 	return c.reportNewLineage(ctx)
+}
+
+// removeSilentAddresses returns the addresses that it takes out of c.Meta. It takes none unless another one answers.
+func (c *restoreCommand) removeSilentAddresses(ctx context.Context, transport *rpc.Client) (silent []string) {
+	ctx, cancel := context.WithTimeout(ctx, 2*nodeStartTimeout)
+	defer cancel()
+	failures := make([]error, len(c.Meta))
+	var probes sync.WaitGroup
+	for index, address := range c.Meta {
+		probes.Go(func() {
+			_, failures[index] = consensus.CallStartingNode(ctx, transport, wire.MethodRaftProbe, address,
+				&wire.MemberReport{}, nodeStartTimeout)
+		})
+	}
+	if probes.Wait(); !slices.Contains(failures, nil) {
+		return nil
+	}
+	var answering []string
+	for index, address := range c.Meta {
+		if failures[index] == nil {
+			answering = append(answering, address)
+		} else {
+			silent = append(silent, address)
+			fmt.Fprintf(os.Stderr, "%s does not answer, and is left out if it was no member: %v\n", address,
+				failures[index])
+		}
+	}
+	c.Meta = answering
+	return silent
 }
 
 // callRestore prints the progress of the first member, which does the work.

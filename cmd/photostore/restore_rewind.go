@@ -185,6 +185,9 @@ func (c *restoreCommand) printRewindSummary(report *rewind.Report) {
 		fmt.Printf("The buckets %s keep %d versions that are not current. Delete what you do not need.\n",
 			salvage.FormatExportBucketName("BUCKET"), count)
 	}
+	if count := counts[rewind.ActionRelock]; count > 0 {
+		fmt.Printf("%d legal holds and retentions are put back.\n", count)
+	}
 	if len(report.Differences) > 0 {
 		fmt.Println("Settings and access keys stay as they are now. The `unchanged` lines list what differs.")
 	}
@@ -212,7 +215,7 @@ func (c rewindCluster) FindMissingBlobs(
 
 func (c rewindCluster) CopyObject(
 	ctx context.Context, source *model.Object, bucket *model.Bucket, attributes model.Attributes,
-	condition indexcmd.Condition,
+	lock model.ObjectLock, condition indexcmd.Condition,
 ) error {
 	content, err := c.store.readers.OpenReader(ctx, source, 0, source.Size)
 	if err != nil {
@@ -221,8 +224,8 @@ func (c rewindCluster) CopyObject(
 	defer content.Close()
 	_, err = c.store.writers.Put(ctx, objects.PutRequest{
 		Requester: metaclient.NoRequester, Bucket: bucket, Key: source.Key, Attributes: attributes,
-		Condition: condition,
-		Original:  source, FirstVersion: source.GetFirstVersion(),
+		Condition: condition, StorageClass: source.StorageClass, Lock: lock, IgnoresQuota: true,
+		Original: source, FirstVersion: source.GetFirstVersion(),
 		Payload: objects.Payload{Reader: content, Size: source.Size, KnownMD5: &source.MD5},
 	})
 	return err

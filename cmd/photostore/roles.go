@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"photostore/internal/base/descriptors"
+	"photostore/internal/base/gccredit"
 	"photostore/internal/base/hugepages"
 	"photostore/internal/base/telemetry"
 	"photostore/internal/base/timerslack"
@@ -120,6 +121,7 @@ func (c *metaCommand) Run(ctx context.Context) error {
 			NewBlobStore: func(client *metaclient.Client) logchain.BlobStore { return newObjectStore(client).writers },
 			HeldFormat:   c.HoldFormat, Labels: c.getLabels(node.hostName), Logger: node.logger,
 			Metrics: node.telemetry.Registry, SetReadinessCheck: node.telemetry.SetReadinessCheck,
+			MonitorAddress: node.getMonitorAddress(advertiseAddress),
 		})
 	})
 }
@@ -130,7 +132,7 @@ type dataCommand struct {
 	Advertise       string        `env:"PHOTOSTORE_ADVERTISE" placeholder:"HOST:PORT" help:"Address at which other nodes reach this one. The default is the listen address, or for a wildcard address the interface that reaches --meta."`
 	Weight          uint32        `placeholder:"N" help:"Share of the data when the node first joins. The default is its capacity in GiB."`
 	Capacity        byteSize      `placeholder:"SIZE" help:"Most bytes to store. The default is the size of the file system."`
-	Memory          byteSize      `default:"${default_data_memory}" help:"Most memory of the process, apart from 33 bytes for each stored blob."`
+	Memory          byteSize      `default:"${default_data_memory}" env:"PHOTOSTORE_DATA_MEMORY" help:"Most memory of the process, apart from 33 bytes for each stored blob."`
 	FlashDir        string        `type:"path" env:"PHOTOSTORE_FLASH_DIR" placeholder:"DIR" help:"Directory on an SSD for a disposable cache of the disk. Each node needs its own."`
 	FlashSize       byteSize      `env:"PHOTOSTORE_FLASH_SIZE" placeholder:"SIZE" help:"Most bytes to cache in --flash-dir."`
 	FlashWriteLimit byteSize      `env:"PHOTOSTORE_FLASH_WRITE_LIMIT" placeholder:"SIZE" help:"Most bytes to write to --flash-dir in a day. The default is 1TiB."`
@@ -150,7 +152,7 @@ func (c *dataCommand) Run(ctx context.Context) error {
 		hugepages.AdviseHeap(int64(c.Memory))
 		return datanode.Run(ctx, datanode.Config{
 			Name: node.name, Directory: c.Dir, ListenAddress: c.Listen, AdvertiseAddress: c.Advertise,
-			MetaAddresses: c.Meta, Credentials: node.credentials,
+			MetaAddresses: c.Meta, Credentials: node.credentials, MonitorAddress: node.getMonitorAddress(c.Meta...),
 			Labels: c.getLabels(node.hostName), Weight: c.Weight,
 			Flash: datanode.FlashConfig{
 				Directory: c.FlashDir, SizeBytes: int64(c.FlashSize), WriteLimit: int64(c.FlashWriteLimit),
@@ -169,6 +171,7 @@ type gatewayCommand struct {
 	TLSCertificate string        `name:"tls-certificate" type:"existingfile" placeholder:"FILE" help:"PEM certificate chain. It is reloaded when it changes."`
 	TLSKey         string        `name:"tls-key" type:"existingfile" placeholder:"FILE" help:"PEM private key."`
 	Domain         string        `placeholder:"NAME,..." help:"Host names of the S3 endpoint. BUCKET.NAME then addresses a bucket."`
+	TrustedProxy   []network     `env:"PHOTOSTORE_TRUSTED_PROXY" placeholder:"CIDR" help:"Addresses or networks of the load balancers whose X-Forwarded-For and X-Forwarded-Proto are trusted. Once one is listed, those of other peers are ignored."`
 	Memory         byteSize      `default:"${default_gateway_memory}" help:"Memory of the process. It sets the defaults of the next three flags, which add to it or subtract from it."`
 	CacheSize      *byteSize     `placeholder:"SIZE" help:"Size of the blob cache. 0 turns it off. The default is a quarter of --memory."`
 	TransferMemory byteSize      `placeholder:"SIZE" help:"Memory for blobs in transfer. The default is a quarter of --memory."`
@@ -201,6 +204,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gateway.GCPercent)
 	}
+	gccredit.Reserve(budget.GetCollectorCredit())
 	return c.runNode(c.secretFlags, "gateway", func(node nodeEnvironment) error {
 		var requestLog io.Writer = os.Stdout
 		if c.RequestLog != "" {
@@ -211,10 +215,10 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 			requestLog = file
 		}
 		return gateway.Run(ctx, gateway.Config{
-			RequestLog: requestLog, LogsReads: c.LogReads,
+			RequestLog: requestLog, LogsReads: c.LogReads, TrustedProxies: listPrefixes(c.TrustedProxy),
 			Name: node.name, Zone: string(c.Zone), ListenAddress: c.Listen, Domain: c.Domain,
 			TLSListenAddress: c.TLSListen, TLSCertificateFile: c.TLSCertificate, TLSKeyFile: c.TLSKey,
-			MetaAddresses: c.Meta, Credentials: node.credentials,
+			MetaAddresses: c.Meta, Credentials: node.credentials, MonitorAddress: node.getMonitorAddress(c.Meta...),
 			Memory: budget, SpoolDirectory: c.SpoolDir, SpoolBytes: int64(c.SpoolSize),
 			MaxRequests: c.MaxRequests, DrainDelay: c.DrainDelay,
 			Logger: node.logger, Metrics: node.telemetry.Registry, SetReadinessCheck: node.telemetry.SetReadinessCheck,

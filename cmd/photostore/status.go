@@ -88,6 +88,9 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 	if status.Space.UsableBytes > 0 {
 		fmt.Fprintf(table, "Space\t%s\n", formatSpace(status.Space))
 	}
+	if status.Coding != nil {
+		fmt.Fprintf(table, "Erasure coding\t%s\n", formatCoding(status.Coding))
+	}
 	var metaNodes, gateways []string
 	for _, node := range status.MetaNodes {
 		metaNodes = append(metaNodes, node.Name+" "+selectText(node.IsUp, node.Role, "down"))
@@ -114,6 +117,9 @@ func writeStatus(output io.Writer, status *statusapi.Status) error {
 	}
 	for _, mirror := range status.Mirrors {
 		fmt.Fprintf(table, "Mirror\t%s\n", formatMirror(mirror))
+	}
+	for _, destination := range status.EventDestinations {
+		fmt.Fprintf(table, "Events\t%s: %s\n", destination.Name, formatDeliveryState(destination))
 	}
 	fmt.Fprintf(table, "Gateways\t%s\n", formatStateCounts(gateways))
 	fmt.Fprintf(table, "Requests\t%s\n", formatTraffic(status.Traffic))
@@ -177,7 +183,8 @@ func formatSafety(status *statusapi.Status) string {
 		}
 	}
 	if len(details) == 0 {
-		details = append(details, fmt.Sprintf("every object has %d live copies", status.ReplicaCount))
+		details = append(details, fmt.Sprintf("every %s has %d live copies",
+			selectText(status.Groups == nil, "object", "replicated object"), status.ReplicaCount))
 	}
 	if partitions.UnderSpread > 0 {
 		details = append(details, fmt.Sprintf("%d partitions are in too few failure domains", partitions.UnderSpread))
@@ -185,6 +192,8 @@ func formatSafety(status *statusapi.Status) string {
 	if groups := status.Groups; groups.IsDegraded() {
 		details = append(details, fmt.Sprintf("of %d stripe groups, %d lack a fragment and %d are in too few domains",
 			groups.Total, groups.Incomplete, groups.UnderSpread))
+	} else if groups != nil {
+		details = append(details, "every stripe has all its fragments")
 	}
 	if status.LogNodes.IsDegraded() {
 		details = append(details, "a log node is down")

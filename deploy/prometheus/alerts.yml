@@ -32,6 +32,40 @@ groups:
         annotations:
           summary: "{{ $value }} partitions have their copies in too few racks or hosts."
           remedy: Give every rack and host a running data node with free space.
+      - alert: PhotostoreStripesUnavailable
+        expr: max(photostore_cluster_stripe_groups{state="unreadable"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} stripe groups have too few verified fragments to be decoded."
+          remedy: Start the data nodes that "photostore status" names, and keep their disks.
+      - alert: PhotostoreStripesAtRisk
+        expr: max(photostore_cluster_stripes_at_risk) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Some erasure-coded objects would not survive another node failure.
+          remedy: Start the data nodes that are down, or replace them.
+      - alert: PhotostoreStripesUnderSpread
+        expr: max(photostore_cluster_stripe_groups{state="under_spread"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} stripe groups have their fragments in too few zones, racks or hosts."
+          remedy: Replace the data nodes that have failed or are full.
+      - alert: PhotostoreCodingBlocked
+        expr: max(photostore_cluster_coding_blocked) == 1
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: Objects in a coded class keep their replicas, or stripes are not rewritten.
+          remedy: Run "photostore status", whose line "Erasure coding" names the cause.
+      - alert: PhotostoreStripeRewriteOverdue
+        expr: max(photostore_cluster_stripe_rewrite_overdue) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The parity of a stripe has kept a deleted object for over 24 hours.
+          remedy: Run "photostore status", which names the cause. See docs/erasure-coding.md.
       - alert: PhotostoreNoWritablePartition
         expr: max(photostore_cluster_writable_partitions) == 0
         for: 1m
@@ -70,6 +104,17 @@ groups:
           summary: A metadata disk is nearly full, so new objects are refused.
           remedy: Free or add space on the member that "photostore member list" marks.
 
+      # A metadata node that catches up counts old deletes, and one that restarts misses some, so the median decides.
+      - alert: PhotostoreMassDeletion
+        expr: |
+          quantile by (bucket) (0.5, sum without (cause) (increase(photostore_bucket_deletions_total{cause=~"removal|marker"}[15m]))) >= 100
+            > 0.01 * max by (bucket) (max_over_time(photostore_bucket_objects{kind="current"}[15m]))
+          or quantile by (bucket) (0.5, increase(photostore_bucket_deletions_total{cause="expiry"}[15m])) >= 100
+            > 0.1 * max by (bucket) (max_over_time(photostore_bucket_objects{kind="current"}[15m]))
+        labels: {severity: critical}
+        annotations:
+          summary: "The bucket {{ $labels.bucket }} has lost {{ $value | humanize }} versions to deletes in 15 minutes."
+          remedy: Unless that is intended, run "photostore collection off" at once, and follow docs/mistakes.md. The request log names the access key.
   - name: photostore-requests
     rules:
       - alert: PhotostoreServerErrors
@@ -99,7 +144,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} dropped lines of its request log."
           remedy: Free space for the file of --request-log, or restart whatever reads the gateway's standard output.
+      - alert: PhotostoreIdentityIssuerUnreachable
+        expr: sum by (instance) (rate(photostore_s3_errors_total{code="IDPCommunicationError"}[5m])) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read the keys of an OpenID Connect issuer, so clients get no new credentials."
+          remedy: Check that the gateway's host reaches each issuer of "photostore role list" and trusts its certificate.
 
+      - alert: PhotostoreBucketNearQuota
+        expr: max by (bucket, unit) (photostore_bucket_quota_used / photostore_bucket_quota_limit) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The bucket {{ $labels.bucket }} uses {{ $value | humanizePercentage }} of its quota of {{ $labels.unit }}."
+          remedy: Remove old versions and unfinished uploads, or raise the limit with "photostore bucket quota".
   - name: photostore-nodes
     rules:
       - alert: PhotostoreNodeDown
@@ -190,6 +249,12 @@ groups:
         annotations:
           summary: The continuous backup of the index is more than 5 minutes behind.
           remedy: Read "journalctl -u photostore-backup". See docs/recovery.md.
+      - alert: PhotostoreInventoryOverdue
+        expr: min(photostore_inventory_delay_seconds) > 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The report of a bucket inventory is {{ $value | humanizeDuration }} late."
+          remedy: Run "photostore inventory list". Enable photostore-inventory.timer, or read "journalctl -u photostore-inventory".
       - alert: PhotostoreMirrorBehind
         expr: min(photostore_mirror_lag_seconds > 0) > 60
         for: 5m
@@ -204,6 +269,25 @@ groups:
         annotations:
           summary: "A mirror cannot send {{ $value }} changes, or holds them back for an operator."
           remedy: Run "photostore status", which names the cause and the next command. See docs/mirror.md.
+      - alert: PhotostoreEventsBehind
+        expr: max by (destination) (photostore_event_lag_seconds) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The event destination {{ $labels.destination }} is {{ $value | humanizeDuration }} behind."
+          remedy: Run "photostore notify list", which shows its backlog and its last error. See docs/events.md.
+      - alert: PhotostoreEventsLost
+        expr: max by (destination) (photostore_event_loss) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The event destination {{ $labels.destination }} has lost events."
+          remedy: Run "photostore status", which names the period and the next command. See docs/events.md.
+      - alert: PhotostoreCopyRewriteOverdue
+        expr: max(photostore_index_stale_label_age_seconds) > 4 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The blobs of a moved object have held its former key for {{ $value | humanizeDuration }}."
+          remedy: Run "photostore status", which names the cause. See docs/deletes.md.
       - alert: PhotostoreFrequentElections
         expr: max(increase(photostore_raft_leader_changes_total[30m])) > 10
         labels: {severity: warning}

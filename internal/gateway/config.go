@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/netip"
 	"runtime"
 	"time"
 
@@ -33,6 +34,10 @@ const (
 	// cachedDocumentDivisor limits the cached settings of buckets, without their parsed forms, to a share of
 	// MemoryBudget.otherBytes.
 	cachedDocumentDivisor = 4
+	// reconstructionDivisor does the same for the fragments from which reads decode blobs.
+	reconstructionDivisor = 2
+	// maxCollectorCredit covers 2,048 busy connections.
+	maxCollectorCredit = 128 << 20
 
 	// The default of Config.MaxRequests is requestsPerCore for each core, up to maxDefaultRequests.
 	// That fills the batches, and bounds the time that an admitted request waits for the CPU.
@@ -46,6 +51,8 @@ type Config struct {
 	// ListenAddress serves HTTP, and TLSListenAddress HTTPS. One of them may be empty.
 	ListenAddress    string
 	TLSListenAddress string
+	// MonitorAddress is only reported in the status.
+	MonitorAddress string
 	// TLSCertificateFile and TLSKeyFile are in PEM format. They are reloaded when they change.
 	TLSCertificateFile string
 	TLSKeyFile         string
@@ -53,6 +60,8 @@ type Config struct {
 	Zone string
 	// Domain, unless empty, enables virtual-host URLs of the form BUCKET.Domain.
 	Domain string
+	// TrustedProxies has the networks whose X-Forwarded-For and X-Forwarded-Proto are trusted.
+	TrustedProxies []netip.Prefix
 
 	// RequestLog receives a JSON line for every mutation and, if LogsReads is set, every other request.
 	RequestLog io.Writer
@@ -135,3 +144,7 @@ const GCPercent = 400
 // GetRuntimeLimit returns the value for debug.SetMemoryLimit, without which garbage would exceed
 // the budget. The rest of the total is for the program's code and the runtime's overshoot.
 func (b MemoryBudget) GetRuntimeLimit() int64 { return b.GetTotalBytes() / 16 * 15 }
+
+// GetCollectorCredit returns the value for gccredit.Reserve. At the default memory it covers the default MaxRequests.
+// Those bytes count against GetRuntimeLimit.
+func (b MemoryBudget) GetCollectorCredit() int64 { return min(b.otherBytes/4, maxCollectorCredit) }

@@ -17,11 +17,14 @@ import (
 	"photostore/internal/cluster/keyring"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ratelimit"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/dataclient"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/requestlog"
+	"photostore/internal/gateway/rewriter"
 	"photostore/internal/gateway/s3"
 	"photostore/internal/gateway/spool"
 )
@@ -56,17 +59,20 @@ func Run(ctx context.Context, config Config) error {
 	keys := keyring.New(metadata)
 	s3Server := newServer(config, spoolFile)
 	blobs := dataclient.New(dataclient.Config{
-		Maps: metadata, Transport: metadata.GetTransport(), Keys: keys, Link: s3Server.link,
-		CacheBytes: config.Memory.CacheBytes, Zone: config.Zone, Metrics: config.Metrics,
+		Maps: metadata, Transport: metadata.GetTransport(), Keys: keys, Stripes: metadata, Link: s3Server.link,
+		ReconstructionBytes: config.Memory.otherBytes / reconstructionDivisor,
+		CacheBytes:          config.Memory.CacheBytes, Zone: config.Zone, Metrics: config.Metrics,
 	})
 	index := tracedIndex{metadata}
 	store := objects.NewStore(index, tracedBlobs{blobs}, keys, s3Server.memory)
 	defer store.Close()
 	requestLog := requestlog.New(config.RequestLog, config.Name, config.Logger, config.Metrics)
 	defer requestLog.Close()
+	limiter := admission.NewLimiter(s3Server.metrics.newRefusalRecorder("limit"))
 	handler := s3.NewHandler(s3.Config{
 		Index: index, Objects: store, Domain: config.Domain, RequestLog: requestLog, LogsReads: config.LogsReads,
 		RecordRefusals: s3Server.metrics.newRefusalRecorder("index"), Logger: config.Logger, Metrics: config.Metrics,
+		TrustedProxies: config.TrustedProxies, Limiter: limiter,
 	})
 	s3Server.handler, s3Server.reportSchedulingDelay = handler, metadata.SetSchedulingDelay
 	s3Server.congestion.measureLoss = metadata.GetTransport().MeasureLoss
@@ -87,18 +93,22 @@ func Run(ctx context.Context, config Config) error {
 	defer stopHeartbeats()
 	status := statusapi.GatewayStatus{
 		Name: config.Name, Address: cmp.Or(config.ListenAddress, config.TLSListenAddress), Release: model.Release,
-		Zone: config.Zone,
+		Zone: config.Zone, MonitorAddress: config.MonitorAddress,
 	}
 	blobs.WatchDomains(heartbeatCtx, func(ctx context.Context, node model.NodeID) {
 		// The report is repeated. A leader of 0.4.0 refuses it, and notices the failure by itself.
 		_, _ = metaclient.CallLeader(ctx, metadata, wire.MethodReportSilentDomain, &wire.SilentDomainReport{Node: node})
 	})
 	heartbeats.Go(func() { blobs.KeepConnections(heartbeatCtx) })
+	heartbeats.Go(func() { reportUsage(heartbeatCtx, limiter, metadata) })
+	heartbeats.Go(func() { rewriter.Run(heartbeatCtx, metadata, store, config.Logger) })
 	heartbeats.Go(func() {
 		var window trafficWindow
+		var keyWindow usageWindow
 		errorLog := rate.Sometimes{Interval: time.Minute}
 		wait.Repeat(heartbeatCtx, wire.GatewayHeartbeatInterval, func() {
 			status.Traffic = window.addSample(s3Server.metrics.takeSample(time.Now()))
+			status.BusiestKeys = keyWindow.addSample(s3Server.usage.takeSample(time.Now()))
 			// After a failure the previous weights stay, and the status shows the gateway as down.
 			reply, err := metaclient.CallLeader(heartbeatCtx, metadata, wire.MethodGatewayHeartbeat, &status)
 			if err == nil {
@@ -110,6 +120,15 @@ func Run(ctx context.Context, config Config) error {
 	})
 	s3Server.serveUntilDrained(ctx)
 	return nil
+}
+
+// reportUsage divides the limits of access keys among the gateways until ctx ends.
+func reportUsage(ctx context.Context, limiter *admission.Limiter, metadata *metaclient.Client) {
+	wait.Repeat(ctx, ratelimit.ReportInterval, func() {
+		limiter.ReportUsage(time.Now, func(report *ratelimit.Report) (*ratelimit.Reply, error) {
+			return metaclient.CallLeader(ctx, metadata, wire.MethodReportUsage, report)
+		})
+	})
 }
 
 // computeConnectionLimit leaves descriptors for the spool and for the connections to other nodes.

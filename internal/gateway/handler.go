@@ -108,7 +108,13 @@ func (s *server) finishRequest(writer http.ResponseWriter, socket *clientSocket,
 		httpserver.SkipBody(writer)
 	}
 	summary, accessKey := httpserver.Summarize(writer), cmp.Or(socket.admission.Name, admission.Unverified)
-	s.metrics.recordExchange(method, summary, now-startedAt)
+	socket.admission.SettleBytes(summary.ReceivedSize + summary.SentSize)
+	if socket.admission.HasExceededLimit() {
+		s.metrics.recordLimitedRequest(method)
+	} else {
+		s.metrics.recordExchange(method, summary, now-startedAt)
+		s.metrics.phases.sampleRequest(method, &socket.trace)
+	}
 	socket.usage = s.usage.getCounters(usageLabels{accessKey, socket.trace.Subject.Bucket}, socket.usage)
 	socket.usage.recordExchange(summary)
 	if isSlowRequest(storeTime, summary) {

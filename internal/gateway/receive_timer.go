@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"photostore/internal/base/rawsocket"
 )
 
 const (
@@ -88,13 +91,24 @@ func (t *receiveTimer) recordSample(waitStart, now uptime, info *unix.TCPInfo) (
 
 func (t *receiveTimer) getSendingAt() uptime { return uptime(t.sendingAt.Load()) }
 
+// byteWait is the state of awaitBytes, which thus allocates no closure.
+type byteWait struct {
+	socket syscall.RawConn
+	// takeSample is clientSocket.sampleReceivedBytes.
+	takeSample func(descriptor uintptr) (isDone bool)
+	startedAt  uptime
+}
+
 func (s *clientSocket) beginReceiving() error {
+	s.byteWait.socket, _ = s.SyscallConn() // It fails only for a nil connection.
+	s.byteWait.takeSample = s.sampleReceivedBytes
 	return useDescriptor(s, func(descriptor int) error {
+		var info unix.TCPInfo
 		now := s.table.clock.getUptime()
-		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		err := rawsocket.ReadTCPInfo(uintptr(descriptor), &info)
 		if err == nil {
 			s.descriptor = descriptor
-			s.receive.beginConnection(now, info)
+			s.receive.beginConnection(now, &info)
 		}
 		return err
 	})
@@ -105,15 +119,14 @@ func (s *clientSocket) awaitBytes(waitStart uptime) error {
 	if s.receive.hasUnreadBytes() {
 		return nil
 	}
-	socket, err := s.SyscallConn()
-	if err != nil {
-		return err
-	}
-	return socket.Read(func(descriptor uintptr) (isDone bool) {
-		now := s.table.clock.getUptime()
-		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		return err != nil || s.receive.recordSample(waitStart, now, info)
-	})
+	s.byteWait.startedAt = waitStart
+	return s.byteWait.socket.Read(s.byteWait.takeSample)
+}
+
+func (s *clientSocket) sampleReceivedBytes(descriptor uintptr) (isDone bool) {
+	var info unix.TCPInfo
+	now := s.table.clock.getUptime()
+	return rawsocket.ReadTCPInfo(descriptor, &info) != nil || s.receive.recordSample(s.byteWait.startedAt, now, &info)
 }
 
 // emptinessPoller raises receiveTimer.emptyAt of all sockets with one system call. Without it, a large

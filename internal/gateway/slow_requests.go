@@ -98,8 +98,8 @@ func (b tracedBlobs) WriteBlob(
 }
 
 func (b tracedBlobs) ReadBlob(
-	ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int,
+	ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int, mayBeCoded bool,
 ) (dataclient.Extent, error) {
 	defer requesttrace.GetTrace(ctx).RecordWait(requesttrace.Data, time.Now())
-	return b.Blobs.ReadBlob(ctx, blob, seal, offset, length)
+	return b.Blobs.ReadBlob(ctx, blob, seal, offset, length, mayBeCoded)
 }

@@ -32,6 +32,7 @@ type clientSocket struct {
 	table      *socketTable
 	descriptor int
 	receive    receiveTimer
+	byteWait   byteWait
 	// connectionID is zero until the first mutation.
 	connectionID uint64
 	// ctx is the parent of the requests' context. It has no parent itself, so that connections share no lock.
@@ -102,6 +103,7 @@ func (s *clientSocket) Read(data []byte) (int, error) {
 	endedAt := s.table.clock.getUptime()
 	s.readWait.endWait(endedAt, count)
 	s.trace.RecordDuration(requesttrace.Client, endedAt-startedAt)
+	s.admission.CountBytes(count)
 	if s.requester != nil {
 		s.requester.recordRead(count, startedAt)
 	}
@@ -149,6 +151,7 @@ func (s *clientSocket) sendBytes(data []byte) (sentSize int, err error) {
 		endedAt := s.table.clock.getUptime()
 		wait := s.writeWait.endWait(endedAt, count)
 		s.trace.RecordDuration(requesttrace.Client, endedAt-startedAt)
+		s.admission.CountBytes(count)
 		sentSize += count
 		if !errors.Is(err, os.ErrDeadlineExceeded) || !s.isInterrupted.Load() {
 			continue
@@ -229,15 +232,9 @@ func (s *clientSocket) Close() error {
 
 // CheckConnected asks the kernel whether the client has closed the connection (invariant I6).
 func (s *clientSocket) CheckConnected() error {
-	var events [1]unix.PollFd
-	err := useDescriptor(s, func(descriptor int) (err error) {
-		events[0] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLRDHUP}
-		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-			_, err = unix.Poll(events[:], 0)
-		}
-		return err
-	})
-	if err != nil || events[0].Revents != 0 {
+	isClosed := true
+	_ = s.byteWait.socket.Control(func(descriptor uintptr) { isClosed = rawsocket.IsClosedByPeer(descriptor) })
+	if isClosed {
 		return errClientGone
 	}
 	return nil
@@ -271,11 +268,9 @@ func (s *clientSocket) countTransferredBytes() uint64 {
 }
 
 func (s *clientSocket) getTCPInfo() (info *unix.TCPInfo, err error) {
-	err = useDescriptor(s, func(descriptor int) (err error) {
-		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		return err
-	})
-	return info, err
+	info = new(unix.TCPInfo)
+	controlErr := s.byteWait.socket.Control(func(descriptor uintptr) { err = rawsocket.ReadTCPInfo(descriptor, info) })
+	return info, cmp.Or(controlErr, err)
 }
 
 func useDescriptor(connection syscall.Conn, use func(descriptor int) error) error {

@@ -4,19 +4,11 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	dto "github.com/prometheus/client_model/go"
-
 	"photostore/internal/cluster/statusapi"
 )
 
 // trafficSampleCount is the number of heartbeat intervals that a traffic report covers.
 const trafficSampleCount = 5
-
-// listDurationBounds returns the upper bounds of the request duration buckets, in seconds.
-func listDurationBounds() []float64 {
-	return []float64{0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 30}
-}
 
 // trafficSample holds the request counters at one time.
 type trafficSample struct {
@@ -26,16 +18,15 @@ type trafficSample struct {
 	receivedBytes, sentBytes        float64
 }
 
-// durationCounts holds a cumulative count for each of listDurationBounds, and then the total.
+// durationCounts holds a cumulative count for each of durationBounds, and then the total.
 type durationCounts []uint64
 
-// takeSample reads the Prometheus metrics, so that the report costs a request nothing.
-func (m *serverMetrics) takeSample(now time.Time) trafficSample {
-	boundCount := len(listDurationBounds())
+// takeSample reads the counters of the metrics, so that the report costs a request nothing.
+func (m *exchangeMetrics) takeSample(now time.Time) trafficSample {
+	boundCount := len(durationBounds)
 	sample := trafficSample{
 		takenAt: now, reads: make(durationCounts, boundCount+1), writes: make(durationCounts, boundCount+1),
-		receivedBytes: readMetric(m.receivedBytes).GetCounter().GetValue(),
-		sentBytes:     readMetric(m.sentBytes).GetCounter().GetValue(),
+		receivedBytes: float64(m.sumMethods(methodReceivedBytes)), sentBytes: float64(m.sumMethods(methodSentBytes)),
 	}
 	for method, byMethod := range m.methods {
 		counts, errorCount := sample.writes, &sample.writeErrorCount
@@ -43,19 +34,11 @@ func (m *serverMetrics) takeSample(now time.Time) trafficSample {
 			counts, errorCount = sample.reads, &sample.readErrorCount
 		}
 		*errorCount += byMethod.serverErrorCount.Load()
-		histogram := readMetric(byMethod.durations).GetHistogram()
-		for index, bucket := range histogram.GetBucket() {
-			counts[index] += bucket.GetCumulativeCount()
+		for index, count := range byMethod.countDurations() {
+			counts[index] += count
 		}
-		counts[boundCount] += histogram.GetSampleCount()
 	}
 	return sample
-}
-
-func readMetric(metric prometheus.Metric) *dto.Metric {
-	var value dto.Metric
-	_ = metric.Write(&value) // Counters and histograms never fail.
-	return &value
 }
 
 // trafficWindow turns the newest samples into rates. The zero value is empty.
@@ -101,7 +84,7 @@ func computeRates(oldest, newest durationCounts, errorCount uint64, seconds floa
 // as Prometheus does. Beyond the last bound it returns that bound.
 func (c durationCounts) estimateSeconds(rank float64) float64 {
 	var lowerBound, lowerCount float64
-	for index, bound := range listDurationBounds() {
+	for index, bound := range durationBounds {
 		count := float64(c[index])
 		if count >= rank {
 			return lowerBound + (bound-lowerBound)*(rank-lowerCount)/(count-lowerCount)

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"photostore/internal/base/telemetry"
 	"photostore/internal/gateway/httpserver"
 )
 
@@ -19,29 +21,58 @@ const (
 type usageLabels struct{ accessKey, bucket string }
 
 type usageCounters struct {
-	labels                             usageLabels
-	requests, receivedBytes, sentBytes prometheus.Counter
+	labels usageLabels
+	values telemetry.Counters
 }
+
+// The indexes of usageCounters.values.
+const (
+	usageRequests = iota
+	usageReceivedBytes
+	usageSentBytes
+	usageCounterCount
+)
 
 // usageMetrics counts requests and bytes by access key and bucket.
 type usageMetrics struct {
-	requests, receivedBytes, sentBytes *prometheus.CounterVec
+	descriptions [usageCounterCount]*prometheus.Desc
 
 	mutex    sync.RWMutex
 	counters map[usageLabels]*usageCounters
 }
 
 func newUsageMetrics(registerer prometheus.Registerer) *usageMetrics {
-	newCounter := func(name, help string) *prometheus.CounterVec {
-		return promauto.With(registerer).NewCounterVec(
-			prometheus.CounterOpts{Name: name, Help: help + " by access key and bucket."},
-			[]string{"access_key", "bucket"})
+	describe := func(name, help string) *prometheus.Desc {
+		return prometheus.NewDesc(name, help+" by access key and bucket.", []string{"access_key", "bucket"}, nil)
 	}
-	return &usageMetrics{
-		requests:      newCounter("photostore_gateway_key_requests_total", "S3 requests"),
-		receivedBytes: newCounter("photostore_gateway_key_received_bytes_total", "Bytes of request bodies"),
-		sentBytes:     newCounter("photostore_gateway_key_sent_bytes_total", "Bytes of response bodies"),
-		counters:      map[usageLabels]*usageCounters{},
+	metrics := &usageMetrics{counters: map[usageLabels]*usageCounters{}, descriptions: [...]*prometheus.Desc{
+		usageRequests:      describe("photostore_gateway_key_requests_total", "S3 requests"),
+		usageReceivedBytes: describe("photostore_gateway_key_received_bytes_total", "Bytes of request bodies"),
+		usageSentBytes:     describe("photostore_gateway_key_sent_bytes_total", "Bytes of response bodies"),
+	}}
+	if registerer != nil {
+		registerer.MustRegister(metrics)
+	}
+	return metrics
+}
+
+// Describe implements prometheus.Collector.
+func (m *usageMetrics) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range m.descriptions {
+		descriptions <- description
+	}
+}
+
+// Collect implements prometheus.Collector.
+func (m *usageMetrics) Collect(metrics chan<- prometheus.Metric) {
+	m.mutex.RLock()
+	series := slices.Collect(maps.Values(m.counters))
+	m.mutex.RUnlock()
+	for _, counters := range series {
+		for index, description := range m.descriptions {
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue,
+				float64(counters.values.Sum(index)), counters.labels.accessKey, counters.labels.bucket)
+		}
 	}
 }
 
@@ -62,21 +93,14 @@ func (m *usageMetrics) getCounters(labels usageLabels, previous *usageCounters) 
 		labels = usageLabels{otherUsage, otherUsage}
 	}
 	if m.counters[labels] == nil {
-		m.counters[labels] = &usageCounters{
-			labels: labels, requests: m.requests.WithLabelValues(labels.accessKey, labels.bucket),
-			receivedBytes: m.receivedBytes.WithLabelValues(labels.accessKey, labels.bucket),
-			sentBytes:     m.sentBytes.WithLabelValues(labels.accessKey, labels.bucket),
-		}
+		m.counters[labels] = &usageCounters{labels: labels, values: telemetry.NewCounters(usageCounterCount)}
 	}
 	return m.counters[labels]
 }
 
 func (c *usageCounters) recordExchange(finished httpserver.Summary) {
-	c.requests.Inc()
-	if finished.ReceivedSize > 0 {
-		c.receivedBytes.Add(float64(finished.ReceivedSize))
-	}
-	if finished.SentSize > 0 {
-		c.sentBytes.Add(float64(finished.SentSize))
-	}
+	shard := c.values.GetShard()
+	shard[usageRequests].Add(1)
+	shard[usageReceivedBytes].Add(uint64(finished.ReceivedSize))
+	shard[usageSentBytes].Add(uint64(finished.SentSize))
 }

@@ -25,9 +25,9 @@ func TestUsageSeriesAreBoundedAndLoseNoRequest(t *testing.T) {
 	assert.Len(t, usage.counters, maxUsageSeries+1)
 	for labels, requestCount := range map[usageLabels]float64{{"key", "bucket-0"}: 2, {otherUsage, otherUsage}: 10} {
 		found := usage.getCounters(labels, nil)
-		assert.Equal(t, requestCount, readMetric(found.requests).GetCounter().GetValue())
-		assert.Equal(t, requestCount, readMetric(found.receivedBytes).GetCounter().GetValue())
-		assert.Equal(t, 10*requestCount, readMetric(found.sentBytes).GetCounter().GetValue())
+		assert.Equal(t, requestCount, float64(found.values.Sum(usageRequests)))
+		assert.Equal(t, requestCount, float64(found.values.Sum(usageReceivedBytes)))
+		assert.Equal(t, 10*requestCount, float64(found.values.Sum(usageSentBytes)))
 	}
 }
 

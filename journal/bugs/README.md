@@ -8,7 +8,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A gateway crashed at its start under an address-space limit](address-space-limit.md)
 - [After `open --key`, the admitted key's conditional writes got 503](admitted-key-conditional-write.md)
 - [No alert fired for an archive that stopped in its first 30 minutes](alert-misses-young-archive.md)
-- [The archive cannot restore to its end after a gap (open)](archive-end-after-a-gap.md)
+- [The archive cannot restore to its end after a gap](archive-end-after-a-gap.md)
 - [The archive removed its last intact checkpoint](archive-expires-last-intact-checkpoint.md)
 - [The refusal of a damaged archive named nothing that could be restored](archive-refusal-without-remedy.md)
 - [`aws s3 sync` omits a file after a gateway dies behind HAProxy](aws-sync-omits-files.md)
@@ -22,7 +22,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [ListBuckets ignored `bucket-region`](bucket-region-ignored.md)
 - [Bucket settings exceeded a member's memory](bucket-settings-exceed-member-memory.md)
 - [Vnodes move among equal, healthy disks](busy-disks-defeat-steering.md)
-- [A restore loses the deletes and other changes that follow the backup (open)](changes-after-the-backup.md)
+- [A restore loses the deletes and other changes that follow the backup](changes-after-the-backup.md)
 - [`check-erased` passed after a restore while old versions were readable](check-erased-after-restore.md)
 - [`check-erased` forgot an unregistered disk](check-erased-forgets-unknown-disk.md)
 - [`check-erased` ignored replaced disks](check-erased-ignores-replaced-disks.md)
@@ -53,7 +53,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [After an upgrade during a restore of 0.2.0, the copy back left overwrites and revived a bucket](copy-back-misjudges-restore-of-old-release.md)
 - [finish-restore copied nothing back after salvage and collection on](copy-back-skipped.md)
 - [A backup or snapshot stayed with a source whose disk had become very slow](copy-stays-with-slow-member.md)
-- [A corrected slow clock stays in a stopped mirror's lag (open)](corrected-slow-clock-ages-stopped-mirror.md)
+- [A corrected slow clock stays in a stopped mirror's lag](corrected-slow-clock-ages-stopped-mirror.md)
 - [One corrupt block made a member exit after every start](corrupt-block-crash-loop.md)
 - [A member with a corrupt log exited before the others had elected a leader](corrupt-member-exits-before-election.md)
 - [A crash just after a membership change left no leader](crash-after-member-change.md)
@@ -75,6 +75,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A member that was known to differ stopped the intact leader](differing-member-disputes-checksum.md)
 - [Members kept answering when no majority agreed on a checksum](disputed-checksum.md)
 - [One key's XML bodies got those of other keys refused](document-pool-without-shares.md)
+- [A zone without a copy, and wrong advice after the loss of two zones](domains-without-a-copy.md)
 - [The gate refused requests of a backlog that was draining](draining-backlog-refused.md)
 - [A draining gateway committed an upload that nginx had held](draining-gateway-skips-confirmation.md)
 - [drop-lost took a replaced disk for an empty one](drop-lost-ignores-replaced-disks.md)
@@ -88,6 +89,11 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [`check-erased` missed deleted tags on the data disks](erasure-misses-sealed-tags.md)
 - [`check-erased` missed tags that no change of tags in format 4 had removed](erasure-misses-untracked-tags.md)
 - [A running node with a failed disk could be retired and forgotten too early](failed-disk-removed-early.md)
+- [`member confirm` did not end an outage if the same log nodes were chosen again](confirm-awaits-rolled-back-nodes.md)
+- [A listing could depend on the unstored end of an upload](unstored-end-of-an-upload.md)
+- [Members on two branches of the log neither elect a leader nor accept a restore](forked-members-refuse-a-restore.md) (open)
+- [Background work waited for ever on an idle disk](idle-disk-never-dispatched.md)
+- [Failed SSDs stopped the recovery log of a small cluster](failed-ssds-stop-the-log.md)
 - [A restore made a failed upload current](failed-upload-copied-back.md)
 - [The record of a failed write revived a deleted blob](failed-write-revived-blob.md)
 - [With a data node down, a PUT that got 503 replaced the object after a restore](failure-record-needs-every-owner.md)
@@ -148,6 +154,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Limits of the signature protocols](limits-of-signatures.md)
 - [A link that queued without loss was not bounded](link-queues-without-loss.md)
 - [Slow readers of listings exceeded a gateway's memory](listings-exceed-gateway-memory.md)
+- [A hung SSD at a start, and an upgrade on full disks](log-directory-and-full-disks.md)
 - [One lost blob kept its partition from moving](lost-blob-blocks-partition.md)
 - [A failed sync on a metadata node could lose its error text](lost-sync-error.md)
 - [Damage to one member's older write-ahead log made the data nodes delete acknowledged objects](lost-write-ahead-log.md)
@@ -202,7 +209,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [One hung HeadBucket stopped the mirror for 20 s](mirror-hung-lineage-check.md)
 - [The mirror changed another key's object at MinIO](mirror-key-alias.md)
 - [The mirror's report wrote deleted keys into the index](mirror-key-in-report.md)
-- [The mirror's lag exceeds 5 s at a slow destination (open)](mirror-lag-at-a-slow-destination.md)
+- [The mirror's lag exceeds 5 s at a slow destination (a limit)](mirror-lag-at-a-slow-destination.md)
 - [The lag ignored the objects that a scan had not copied](mirror-lag-during-scan.md)
 - [The status hid a write that could still arrive at the destination](mirror-late-write.md)
 - [Without its source bucket, the mirror ignored a restore of the destination](mirror-lineage-of-deleted-bucket.md)
@@ -290,14 +297,14 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A re-encryption changed the bucket and the order of salvaged uploads](reencryption-misleads-salvage.md)
 - [A refusal was reported as a missing leader](refusal-reported-as-missing-leader.md)
 - [A refused `init` was missing from the admin log](refused-init-not-logged.md)
-- [A refused upload without `Expect: 100-continue` is reset (open)](refused-upload-is-reset.md)
+- [A refused upload without `Expect: 100-continue` is reset (a limit)](refused-upload-is-reset.md)
 - [A restore makes an upload current that release 0.2.0 refused](refused-upload-of-an-old-release.md)
 - [Refused uploads used up the ballast's space](refused-uploads-exhaust-the-ballast.md)
 - [`member remove` just after another member's crash left no majority](removal-after-crash.md)
 - [`member remove` counted a member with a hung disk](removal-counts-stalled-member.md)
 - [The removal of a healthy group's leader was sometimes refused](removal-of-leader-refused.md)
 - [`member remove` retried until a slow member briefly reported no stall](removal-retries-past-slow-disk.md)
-- [A removed re-encryption with a future date hides later uploads in a restore (open)](removed-future-reencryption-hides-uploads.md)
+- [A removed re-encryption with a future date hides later uploads in a restore](removed-future-reencryption-hides-uploads.md)
 - [A removed node blocked the restore of an old backup for the repair delay](removed-node-blocks-restore-of-old-backup.md)
 - [A renamed disk took its name back](renamed-disk-took-its-name-back.md)
 - [A draining gateway admits requests and then cancels them](reopened-listener-admits-requests.md)
@@ -318,7 +325,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A metadata node's restart waited for a compaction](restart-waits-for-a-compaction.md)
 - [A snapshot's source stopped the uploads](snapshot-source-pins-files.md)
 - [After a power loss, two dead data nodes stopped the cluster](restart-waits-for-two-dead-disks.md)
-- [A restore cannot return bytes that have been collected (open)](restore-cannot-return-collected-bytes.md)
+- [A restore cannot return bytes that have been collected (a limit)](restore-cannot-return-collected-bytes.md)
 - [A restore gave a version the bytes of another upload with the same MD5 digest](restore-confuses-equal-md5.md)
 - [A restore drill on a removed member fenced the serving group](restore-drill-fences-serving-group.md)
 - [A restore dropped an empty multipart object that 0.3.0 had re-encrypted](restore-drops-reencrypted-empty-multipart-object.md)
@@ -342,7 +349,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [The rollback check ignored a witness that had been down](rollback-check-ignores-returned-witness.md)
 - [`restore --until` dropped an object that was later copied onto itself](rollback-drops-self-copy.md)
 - [The status was `SAFE` while a metadata node was down](safe-with-learner-down.md)
-- [A salvaged upload gets another version ID (open)](salvage-changes-version-ids.md)
+- [A salvaged upload gets another version ID](salvage-changes-version-ids.md)
 - [The limit on buckets kept a restore from ending](salvage-exceeds-bucket-limit.md)
 - [A restore changed the ETag, parts and checksum of a multipart object](salvage-joins-multipart-object.md)
 - [A restore dropped user metadata whose names begin with salvage-](salvage-metadata-dropped.md)
@@ -359,7 +366,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A refused second start made the running member discard its index](second-start-removes-checkpoints.md)
 - [A copy onto itself differed from the manual](self-copy-answers.md)
 - [A copy onto itself evaded a key's restrictions](self-copy-evades-restrictions.md)
-- [A large copy onto itself outlasts the client's read timeout (open)](self-copy-outlasts-read-timeout.md)
+- [A large copy onto itself outlasts the client's read timeout](self-copy-outlasts-read-timeout.md)
 - [A proxy that removed a signed `Expect` header caused 403](signed-expect-header.md)
 - [Two tests of slow clients failed on a machine that had carried much loopback traffic](slow-client-tests-depend-on-kernel-cache.md)
 - [With one slow clock and one member down, a new backup was 20 hours old](slow-clock-and-stopped-member-misreport-ages.md)
@@ -369,7 +376,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Slow data disks made every write fail](slow-witness-discarded.md)
 - [The gate ended a small overload too early](small-overload-ends-too-early.md)
 - [A snapshot from a follower that was ahead of the leader stopped the group](snapshot-ahead-of-leader.md)
-- [The source of a snapshot can stop uploads (open)](snapshot-source-fills-disk.md)
+- [The source of a snapshot can stop uploads](snapshot-source-fills-disk.md)
 - [The receiver of a snapshot never left a source with a hung disk](snapshot-stays-with-hung-source.md)
 - [A write during a sole member's slow period expired at the next forward step](sole-clock-steps-expire-new-object.md)
 - [A sparse ballast file held no space](sparse-ballast.md)
@@ -379,7 +386,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [`backup --allow-stale` copied the cluster of a stale `--meta` entry](stale-backup-of-other-cluster.md)
 - [A stale disk revived objects of release 0.1.0 that were deleted before the backup](stale-disk-revives-format-1-objects.md)
 - [One stale `--meta` entry selected another cluster](stale-meta-entry.md)
-- [A stalled spool disk blocks its transfers (open)](stalled-spool.md)
+- [A stalled spool disk blocks its transfers (a limit)](stalled-spool.md)
 - [`status` said "start them again" of members that ran with a corrupt index](status-calls-corrupt-members-stopped.md)
 - [During a restore, status called unsearched disks safe to switch off](status-gives-up-unsearched-disks.md)
 - [A stopped mirror's report covered later deletes after a clock correction](stopped-mirror-covers-later-deletes.md)

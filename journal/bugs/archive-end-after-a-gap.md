@@ -1,4 +1,4 @@
-# The archive cannot restore to its end after a gap (open)
+# The archive cannot restore to its end after a gap
 
 **Found by** the design of the archive.
 
@@ -13,3 +13,5 @@ the newest `chain.json` is unreadable. The refusal names the times that `--until
 follower fill their disks.
 
 **Test.** `TestKnownBugArchiveCannotRestoreToItsEndBeforeTheCheckpointAfterAGap` is expected to fail.
+
+**Outcome in release 0.5.0.** 397a4740 fills an archive's gaps from the recovery log. `TestArchiveWithAGapProvidesItsFormerChainToAnExactRestore` replaced the test above.

@@ -1,4 +1,4 @@
-# A restore loses the deletes and other changes that follow the backup (open)
+# A restore loses the deletes and other changes that follow the backup
 
 **Found by.** The design of the restore, which recorded it as a limit.
 
@@ -43,3 +43,5 @@ It was not adopted, for these reasons:
 covers backups, so the log could stay as long as its preallocated space lasts. `--until` would have to apply to single backups. This was not built.
 
 **Tests.** `TestKnownBugRestoreRevivesAnObjectThatWasDeletedAfterTheBackup` and `TestKnownBugRestoreLosesAnUndo` in test/salvage are expected to fail.
+
+**Outcome in release 0.5.0.** [The recovery log](../recovery-log.md) is that second log, and an [exact restore](../exact-restore.md) keeps every change. Only `restore --accept-loss` still loses them.

@@ -1,4 +1,4 @@
-# A corrected slow clock stays in a stopped mirror's lag (open)
+# A corrected slow clock stays in a stopped mirror's lag
 
 **Found by** the independent test of the fixes.
 
@@ -10,3 +10,5 @@
 No fix was built.
 
 **Test.** `TestKnownBugCorrectedSlowClockAgesAStoppedMirror` is expected to fail.
+
+**Outcome in release 0.5.0.** [The cluster time](../cluster-time.md) fixed it in b06bf7bb. `TestCorrectedSlowClockDoesNotAgeAStoppedMirror` replaced the test above.

@@ -15,5 +15,9 @@ A count of lost blobs instead of their IDs would not tell a released node what i
 **Cost and limits.** 16 bytes of the map for each lost blob. So that a disaster cannot inflate the map, a partition with more than 64 still waits for `object drop-lost`.
 So does one whose blob has a corrupt copy, or may be on a holder that does not answer.
 
+**After `drop-lost`.** The blobs of the removed versions were pending deletion, and kept the status `UNAVAILABLE` for the grace period. Letting a backfill skip them would have made
+a confirmation mean less, and the leader knows too few of the lost IDs to correct the status alone. So the command now purges every pending blob that no disk has. The index's audit caught the first version,
+which let such a blob leave above the floor with nothing to refuse its return (I2). A new blob of those generations is now looked up in the deletion log. A stripe that has lost too many fragments still leaves only after its grace period.
+
 **Tests.** `TestPartitionWithALostBlobMoves`, `TestPartitionWithALostBlobKeepsItsFormerOwnerWithoutProof` and `TestAuditRevokesAPartialConfirmation` in `internal/data/reconcile`,
 and `TestRetirementFinishesDespiteLostBlobs` and `TestRetirementWaitsForDropLostIfEveryCopyIsCorrupt` in `test/rebalance`.

@@ -1,4 +1,4 @@
-# The mirror's lag exceeds 5 s at a slow destination (open)
+# The mirror's lag exceeds 5 s at a slow destination (a limit)
 
 **Found by** [the measurement against MinIO](../mirror.md#long-outages).
 
@@ -9,3 +9,5 @@
 **Why it is open.** Only a limit on the source's writes can bound the lag at such a destination, and an outage of the second site would then stop the first. No fix was tried.
 
 **Test.** `TestKnownBugLagExceedsItsLimitAtASlowDestination` in `internal/ops/mirror` models that cause on a simulated clock.
+
+**Outcome in release 0.5.0.** It is a [documented limit](../../docs/mirror.md#limits), and e74aec12 removed the test above.

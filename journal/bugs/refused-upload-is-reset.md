@@ -1,4 +1,4 @@
-# A refused upload without `Expect: 100-continue` is reset (open)
+# A refused upload without `Expect: 100-continue` is reset (a limit)
 
 **Found by** the developers' measurements of a [congested link](../congested-link.md).
 

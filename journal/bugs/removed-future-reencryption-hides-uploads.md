@@ -1,4 +1,4 @@
-# A removed re-encryption with a future date hides later uploads in a restore (open)
+# A removed re-encryption with a future date hides later uploads in a restore
 
 **Found by** the independent test of the fixes.
 
@@ -9,3 +9,5 @@
 No fix was built.
 
 **Test.** `TestKnownBugRemovedReencryptionOfAFutureDateHidesALaterUpload` is expected to fail.
+
+**Outcome in release 0.5.0.** Since 59c81a88, [salvage only exports](../exact-restore.md) and copies nothing back, so that commit removed the test above.

@@ -1,4 +1,4 @@
-# A salvaged upload gets another version ID (open)
+# A salvaged upload gets another version ID
 
 **Found by** the developers, who documented it as a limit.
 
@@ -20,3 +20,5 @@ changed 15 of 400 IDs. It also adds a commit to each small PUT, and `undo` takes
 that number, and listings would still show another ID.
 
 **Test.** `TestKnownBugRestoreChangesTheVersionIDOfASalvagedUpload` in `test/salvage`.
+
+**Outcome in release 0.5.0.** An [exact restore](../exact-restore.md) keeps every version ID, and 59c81a88 removed the test above. After `restore --accept-loss`, a salvaged upload still gets a new ID.

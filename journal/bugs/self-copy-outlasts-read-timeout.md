@@ -1,4 +1,4 @@
-# A large copy onto itself outlasts the client's read timeout (open)
+# A large copy onto itself outlasts the client's read timeout
 
 **Found by** the independent test of the clients and connectors.
 
@@ -15,3 +15,5 @@ S3's error document after status 200 for a success. The independent test of that
 - A false `If-Match` never got 412, and the version ID was missing if versioning began during the copy.
 
 **Test.** `TestKnownBugSelfCopyOutlastsAReadTimeout`.
+
+**Outcome in release 0.5.0.** Since 59c81a88, such a copy moves no bytes. `TestSelfCopyMovesNoBytes` replaced the test above.

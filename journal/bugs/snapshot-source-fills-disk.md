@@ -1,4 +1,4 @@
-# The source of a snapshot can stop uploads (open)
+# The source of a snapshot can stop uploads
 
 **Found by.** The [measurement of snapshot transfers](../snapshot-transfer.md#a-follower-as-the-source), on a small disk.
 
@@ -13,3 +13,5 @@ receiver has stored, which needs a new message and only delays the shortage. A d
 receiver needs anyway, avoids it.
 
 **Test.** `TestKnownBugSnapshotSourceStopsUploadsWithPinnedFiles`.
+
+**Outcome in release 0.5.0.** Since ea469745, the source frees the pinned files first. `TestSnapshotSourceFreesPinnedFilesBeforeItStopsUploads` replaced the test above.

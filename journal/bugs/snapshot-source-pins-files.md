@@ -11,4 +11,5 @@ Checkpoints that are opened during a shortage stay. Evicting them too would make
 
 **Cost.** A backup that is in progress at that moment fails, and must be repeated.
 
-**Tests.** `TestSnapshotSourceFreesPinnedFilesBeforeItStopsUploads` and `TestFetchKeepsTheUnchangedTablesOfAnEvictedCheckpoint`.
+**Tests.** `TestSnapshotSourceFreesPinnedFilesBeforeItStopsUploads` and `TestFetchKeepsOnlyTheUnchangedTablesOfTheSameSource`.
+The receiver now keeps that record, so that it also [survives a restart of the source](../long-operations.md#filling-a-member).

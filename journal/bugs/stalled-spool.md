@@ -1,4 +1,4 @@
-# A stalled spool disk blocks its transfers (open)
+# A stalled spool disk blocks its transfers (a limit)
 
 **Found by** the developers. [Overload shedding](overload-shedding.md) has the symptom and the cause.
 

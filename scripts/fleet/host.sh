@@ -13,11 +13,13 @@
 #   record-status SECONDS       first generator: append the status to status.jsonl once a second
 #   preload FLAGS               generators: write the preloaded objects
 #   load NAME START RATE FLAGS  generators: send RATE requests/s in total from START (Unix seconds)
+#   sample NAME START SECONDS   record the use of the host, and the metrics of its first process, for time_report.py
 #   read-back FLAGS             generators: verify the preloaded objects and all acknowledged PUTs
 #
 # Environment:
 #   PHOTOSTORE_SECRET_FILE                    the cluster secret
 #   AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY  on generators: the key that "admin init" prints
+#   PHOTOSTORE_ZONE                           the zone of this host, if the cluster has zones
 #   PHOTOSTORE                                the binary (default: photostore)
 #   LISTEN_HOST                               the interface to listen on (default: HOST)
 #   BASE_PORT                                 the port of a host's first process (default: 7000)
@@ -126,6 +128,25 @@ read_back() {
   run_sharded_bench --read-back-only "${file_flags[@]}" "$@"
 }
 
+# record_counters prints the kernel's counters and the metrics of the host's first process, each line after its source.
+record_counters() {
+  echo "time $EPOCHREALTIME"
+  grep --with-filename . /proc/{stat,diskstats,net/dev,net/snmp} | grep --invert-match --extended-regexp '^/proc/stat:(cpu[0-9]|intr)'
+  # Fields 14 and 15 are the user and system time of a process.
+  cat /proc/[0-9]*/stat 2>/dev/null |
+    awk -v name="(${PHOTOSTORE##*/})" '$2 == name { ticks += $14 + $15 } END { print "process_ticks", ticks + 0 }' || true
+  [[ $role == generator ]] ||
+    curl --silent --max-time 5 "http://$LISTEN_HOST:$((BASE_PORT + monitor_port_offset))/metrics" | sed '/^#/d; s/^/metric /' || true
+}
+
+record_sample() {
+  local prefix=$output_directory/$1.$role.$host start=$2 seconds=$3
+  sleep $((start > EPOCHSECONDS ? start - EPOCHSECONDS : 0))
+  record_counters >"$prefix.before"
+  sleep "$seconds"
+  record_counters >"$prefix.after"
+}
+
 case $action in
   start) start_roles "$@" ;;
   signal) send_signal "$1" ;;
@@ -133,9 +154,10 @@ case $action in
   record-status) [[ $generator_index != 0 ]] || record_status "$1" ;;
   preload) [[ $role != generator ]] || run_sharded_bench --preload-only "$@" ;;
   load) [[ $role != generator ]] || send_load "$@" ;;
+  sample) record_sample "$@" ;;
   read-back) [[ $role != generator ]] || read_back "$@" ;;
   *)
-    echo "unknown action $action: expected start, signal, admin, record-status, preload, load or read-back" >&2
+    echo "unknown action $action: expected start, signal, admin, record-status, preload, load, sample or read-back" >&2
     exit 2
     ;;
 esac

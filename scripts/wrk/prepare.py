@@ -12,7 +12,7 @@ import sys
 import time
 import urllib.parse
 
-OBJECT_COUNT = 50_000
+OBJECT_COUNT = int(os.environ.get("OBJECT_COUNT", 50_000))
 PROCESS_COUNT = 32
 # HOST and build_content must agree with main-job.lua. Every gateway accepts the same URLs.
 HOST = "localhost"

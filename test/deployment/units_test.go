@@ -3,6 +3,7 @@ package deployment
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,8 +17,12 @@ func TestEveryUnitCanBeEnabled(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
+		target, timerPath := "multi-user.target", strings.TrimSuffix(path, ".service")+".timer"
+		if _, err := os.Stat(timerPath); err == nil {
+			target, path = "timers.target", timerPath
+		}
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.Contains(t, string(content), "\n[Install]\nWantedBy=multi-user.target\n", path)
+		require.Contains(t, string(content), "\n[Install]\nWantedBy="+target+"\n", path)
 	}
 }

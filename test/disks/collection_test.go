@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
@@ -61,7 +62,8 @@ func TestGatewayPausedPastTheGracePeriodCommitsNoCollectedBlob(t *testing.T) {
 	outcome := make(chan error, 1)
 	go func() { outcome <- bucket.PutObject(t.Context(), "second", content) }()
 	harness.WaitUntil(t, func() error {
-		if cluster.ReadMetric("data-2", "photostore_data_request_bytes_total") < 2*5000 {
+		// The node's bytes would include those of the recovery log.
+		if cluster.ReadMetric("data-2", "photostore_data_blobs") < 2 {
 			return errors.New("the second upload has not reached data-2")
 		}
 		return nil
@@ -114,6 +116,7 @@ func TestWritesThroughCrashesLeaveNoGarbage(t *testing.T) {
 		time.Since(start), measureDiskUse(t, cluster), initialDiskUse)
 }
 
+// emptyBucket retries like a real client, since a saturated machine may commit 4,000 deletes only after the deadline.
 func emptyBucket(t *testing.T, bucket *harness.Bucket) {
 	var deletes errgroup.Group
 	deletes.SetLimit(4)
@@ -128,7 +131,7 @@ func emptyBucket(t *testing.T, bucket *harness.Bucket) {
 		deletes.Go(func() error {
 			output, err := bucket.Client.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{
 				Bucket: &bucket.Name, Delete: request,
-			})
+			}, func(options *s3.Options) { options.Retryer = retry.AddWithMaxAttempts(retry.NewStandard(), 10) })
 			if err == nil {
 				assert.Empty(t, output.Errors)
 			}

@@ -96,3 +96,37 @@ func TestRetiredLogNodesLeaveNoNeededFrame(t *testing.T) {
 	cluster.WaitForReadiness("gateway-1")
 	bucket.RequireObjects(expected)
 }
+
+func TestClusterServesAfterTheSSDOfAllNodesFailsAndAfterItReturns(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 4, GatewayCount: 1, PartitionCount: 32, LogBytes: 16 << 20,
+	})
+	bucket, ssd := cluster.CreateBucket("photos"), filepath.Dir(cluster.Dev.GetSSDDirectory("data-1"))
+	expected := bucket.PutRandomObjects("before-", 2, 1000)
+	waitForEmptyUploadLogs(t, cluster)
+	require.NoError(t, os.Rename(ssd, ssd+".failed"))
+	cluster.WaitForStatus(func(status *statusapi.Status) error {
+		for _, node := range status.DataNodes {
+			if node.Tail == nil || node.Tail.LogDirectoryError == "" {
+				return fmt.Errorf("the tail of %s is %+v", node.Name, node.Tail)
+			}
+		}
+		return nil
+	})
+	expected["during"] = bucket.PutRandomObject("during", 1000)
+	cluster.WaitUntilRecoverable()
+
+	// Only the evacuated files know of that upload.
+	cluster.KillAll()
+	require.NoError(t, os.RemoveAll(ssd))
+	require.NoError(t, os.Rename(ssd+".failed", ssd))
+	cluster.Wipe("meta-1")
+	cluster.Start(cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway)...)
+	require.Contains(t, cluster.Run("restore"), "Restored the exact index")
+	for _, node := range cluster.WaitUntilSettled().LogNodes.Nodes {
+		require.True(t, node.HasLogDirectory)
+	}
+	cluster.WaitForReadiness("gateway-1")
+	bucket.RequireObjects(expected)
+}

@@ -62,6 +62,7 @@ func TestStatusUnderOverwrittenLogDirectoryTails(t *testing.T) {
 	})
 	thaw()
 	r.cluster.WaitUntilRecoverable()
+	r.finishRun()
 }
 
 // buildBacklog blocks the writes to every hard disk, and returns once uploads were acknowledged from the SSDs alone.

@@ -132,8 +132,9 @@ func (r *recoveryRun) checkErasure(arguments ...string) []string {
 	for _, name := range r.cluster.ListNames(harness.RoleMeta) {
 		directories["metadata_node:"+name] = r.cluster.Dev.GetNodeDirectory(name)
 	}
+	coversAllDisks := func(holder string) bool { return holder == "grace_period:" || holder == "copy:" }
 	for _, name := range r.cluster.ListNames(harness.RoleData) {
-		if !slices.Contains(holders, "grace_period:") {
+		if !slices.ContainsFunc(holders, coversAllDisks) {
 			directories["data_node:"+name] = r.cluster.Dev.GetNodeDirectory(name)
 		}
 	}

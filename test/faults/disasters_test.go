@@ -1,12 +1,14 @@
 package faults_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/statusapi"
 	"photostore/internal/ops/devcluster"
 	"photostore/test/harness"
 	"photostore/test/history"
@@ -83,9 +85,25 @@ func (r *run) drawDeadNodes() (names []string) {
 		return !isLogNode(status, name)
 	})[:replicaCount-1]
 	if isZone && r.hasZones() {
+		r.waitForLogNodesInAllZones()
 		return r.listZone(zone, harness.RoleData)
 	}
 	return names
+}
+
+// waitForLogNodesInAllZones follows the return of a zone for which the log nodes were replaced. Until then the loss of
+// another zone is a loss of two, which a restore does not tolerate.
+func (r *run) waitForLogNodesInAllZones() {
+	r.cluster.WaitForStatus(func(status *statusapi.Status) error {
+		zones := map[string]bool{}
+		for _, node := range status.LogNodes.Nodes {
+			zones[r.cluster.GetNode(node.Name).Zone] = true
+		}
+		if len(zones) < zoneCount || status.LogNodes.NeedsFormerNodes {
+			return fmt.Errorf("the recovery log is not yet in %d zones: %+v", zoneCount, status.LogNodes)
+		}
+		return nil
+	})
 }
 
 func (r *run) hasZones() bool { return r.cluster.GetLayout().Options.ZoneCount > 0 }

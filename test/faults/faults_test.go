@@ -20,7 +20,7 @@ import (
 
 var (
 	seedFlag       = flag.Uint64("seed", 1, "seed of the fault schedule and the load")
-	episodesFlag   = flag.Int("episodes", 5, "number of episodes, each with up to four simultaneous faults")
+	episodesFlag   = flag.Int("episodes", defaultEpisodeCount, "number of episodes, each with up to four faults")
 	groupsFlag     = flag.Int("groups", 4, "key groups in progress, which sets the load")
 	metaNodesFlag  = flag.Int("meta-nodes", 3, "number of metadata nodes")
 	faultsFlag     = flag.String("faults", "", "regular expression that selects the faults by name")
@@ -33,7 +33,8 @@ var (
 )
 
 const (
-	replicaCount = 3
+	defaultEpisodeCount = 5
+	replicaCount        = 3
 	// Both are shorter than the longest fault, so repair and collection overlap with the faults.
 	repairDelay = 3 * time.Second
 	gcGrace     = 4 * time.Second
@@ -113,6 +114,7 @@ func (r *run) startRecording(config history.Config) {
 
 // startRunWithoutLoad takes the data nodes, their labels and their log directories from layout.
 func startRunWithoutLoad(t *testing.T, layout harness.Options, metaArguments ...string) *run {
+	t.Parallel()
 	require.False(t, *namespacesFlag && hasUsedNamespaces.Swap(true),
 		"-namespaces allows one test for each process: use scripts/run-faults.sh")
 	harness.GetBinary(t)

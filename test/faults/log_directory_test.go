@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"photostore/internal/cluster/statusapi"
 	"photostore/internal/ops/devcluster"
 	"photostore/test/harness"
 	"photostore/test/history"
@@ -73,6 +75,128 @@ func TestHistoryUnderLogDirectoryFaults(t *testing.T) {
 		return fmt.Errorf("no node uses its upload log")
 	})
 	r.finishRun()
+}
+
+// TestHistoryUnderSharedLogDirectoryFaults makes the SSDs of all nodes fail at once, as one shared SSD does. The store
+// must serve during each fault, and keep every change when the SSDs return with their old files.
+func TestHistoryUnderSharedLogDirectoryFaults(t *testing.T) {
+	if !*namespacesFlag || !*powerLossFlag {
+		t.Skip("scripts/run-faults.sh runs this test as root")
+	}
+	r := startRunWithoutLoad(t, harness.Options{DataNodeCount: 4, LogBytes: logDirectoryBytes})
+	r.startRecording(history.Config{})
+	faults := []fault{
+		{name: "shared-ssd-hung", inject: (*run).freezeAllLogDirectories},
+		{name: "shared-ssd-dead", inject: (*run).shutDownAllLogDirectories},
+		{name: "shared-ssd-unreadable", inject: (*run).startOnUnreadableLogDirectories},
+	}
+	for _, index := range r.random.Perm(len(faults)) {
+		r.prepareDisaster()
+		faults[index].service, faults[index].isDestructive = serviceNone, true
+		r.runPlan([]plannedFault{{fault: faults[index], role: clusterRole}}, false)
+	}
+	r.finishRun()
+}
+
+// requireEvacuation returns once the store serves without any log directory, and could be restored.
+func (r *run) requireEvacuation() {
+	start := time.Now()
+	r.recorder.WaitForService()
+	r.logEvent("serving after %v", time.Since(start).Round(time.Millisecond))
+	r.cluster.WaitForStatus(func(status *statusapi.Status) error {
+		for _, node := range status.LogNodes.Nodes {
+			if node.HasLogDirectory && node.IsUp {
+				return fmt.Errorf("%s still uses its log directory", node.Name)
+			}
+		}
+		return nil
+	})
+	r.cluster.WaitUntilRecoverable()
+}
+
+// restartAfterPowerLoss runs repair while the power is off, and loses every metadata disk half of the time.
+func (r *run) restartAfterPowerLoss(repair func(directory string)) {
+	r.cutPower(r.listAllNodes()...)
+	for _, node := range r.cluster.ListNames(harness.RoleData) {
+		repair(r.cluster.Dev.GetSSDDirectory(node))
+	}
+	if r.random.IntN(2) == 0 {
+		r.wipeMembers()
+		r.restoreGroup(groupLoss{})
+	}
+	r.startAndWaitUntilSafe()
+}
+
+func (r *run) freezeAllLogDirectories(string) func() {
+	r.waitForAllNodes()
+	var thaws []func()
+	for _, node := range r.cluster.ListNames(harness.RoleData) {
+		thaws = append(thaws, r.freezeLogDirectory(node))
+	}
+	r.requireEvacuation()
+	return func() {
+		for _, thaw := range thaws {
+			thaw()
+		}
+		r.recorder.WaitForService()
+		r.restartAfterPowerLoss(func(string) {})
+	}
+}
+
+// shutDownAllLogDirectories first makes the uploads bypass the SSDs, because the loss of all N would lose them.
+func (r *run) shutDownAllLogDirectories(string) func() {
+	r.drainUploadLogs()
+	for _, node := range r.cluster.ListNames(harness.RoleData) {
+		r.controlFileSystem(r.cluster.Dev.GetSSDDirectory(node), shutdownRequest, withoutLogFlush)
+	}
+	r.requireEvacuation()
+	return func() {
+		r.cluster.Kill(r.listAllNodes()...)
+		for _, node := range r.cluster.ListNames(harness.RoleData) {
+			directory := r.cluster.Dev.GetSSDDirectory(node)
+			harness.WaitUntil(r.t, func() error { return unix.Unmount(directory, 0) })
+			r.mountImage(directory)
+		}
+		r.restartAfterPowerLoss(r.showOwnerFile)
+	}
+}
+
+// startOnUnreadableLogDirectories leaves no node that knows its tail file.
+func (r *run) startOnUnreadableLogDirectories(string) func() {
+	r.drainUploadLogs()
+	dataNodes := r.cluster.ListNames(harness.RoleData)
+	r.cluster.Kill(dataNodes...)
+	for _, node := range dataNodes {
+		require.NoError(r.t, os.WriteFile(filepath.Join(r.cluster.Dev.GetSSDDirectory(node), "owner"), nil, 0o600))
+	}
+	r.cluster.Start(dataNodes...)
+	r.requireEvacuation()
+	return func() { r.restartAfterPowerLoss(r.showOwnerFile) }
+}
+
+// drainUploadLogs takes each upload log out of service, by hiding the file from which it recognizes its directory.
+func (r *run) drainUploadLogs() {
+	r.waitForAllNodes()
+	for _, node := range r.cluster.ListNames(harness.RoleData) {
+		owner := filepath.Join(r.cluster.Dev.GetSSDDirectory(node), "owner")
+		require.NoError(r.t, os.Rename(owner, owner+".hidden"))
+		r.syncDisk(filepath.Dir(owner))
+	}
+	r.cluster.WaitForStatus(func(status *statusapi.Status) error {
+		for _, node := range status.DataNodes {
+			log := node.UploadLog
+			if node.State != "retired" && (log == nil || log.Error == "" || log.BacklogBlobs > 0) {
+				return fmt.Errorf("the upload log of %s is %+v", node.Name, log)
+			}
+		}
+		return nil
+	})
+}
+
+func (r *run) showOwnerFile(directory string) {
+	owner := filepath.Join(directory, "owner")
+	require.NoError(r.t, os.Rename(owner+".hidden", owner))
+	r.syncDisk(directory)
 }
 
 func (r *run) cutAllPower(string) func() {

@@ -2,14 +2,18 @@ package faults_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/ops/devcluster"
 	"photostore/test/harness"
+
+	"github.com/stretchr/testify/require"
 )
 
 const (
@@ -176,7 +180,15 @@ func (r *run) pauseAllButPreferred(preferred []string) func() {
 func (r *run) replaceMember(string) func() {
 	r.waitForAllNodes()
 	node := r.shuffleNodes(harness.RoleMeta)[0]
-	r.cluster.Run("member", "remove", node)
+	harness.WaitUntil(r.t, func() error {
+		// The leader rightly refuses while the disk of another member stalls, which a saturated machine can cause.
+		removal := r.cluster.TryRun("member", "remove", node)
+		if strings.Contains(removal.Stderr, "have no stalled disk") {
+			return errors.New(removal.Stderr)
+		}
+		require.Zero(r.t, removal.ExitCode, removal.Stderr)
+		return nil
+	})
 	r.removedMember = node
 	return func() {
 		r.wipeDisk(node)()

@@ -7,12 +7,14 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"sync"
@@ -28,11 +30,12 @@ const (
 	largeCount = 8
 	// smallCount objects fill one page of a listing, and one DeleteObjects request.
 	smallCount      = 1000
+	maxPartCount    = 10000
 	unsignedPayload = "UNSIGNED-PAYLOAD"
 )
 
 type flood struct {
-	Kind     string        `arg:"" enum:"prepare,delete,list,copy,put,get,get-small,anonymous,forged"`
+	Kind     string        `arg:"" enum:"prepare,delete,list,copy,put,part,get,get-small,anonymous,forged"`
 	Clients  int           `arg:"" optional:"" default:"1"`
 	Duration time.Duration `default:"10s"`
 	Endpoint string        `env:"AWS_ENDPOINT_URL" required:""`
@@ -41,6 +44,8 @@ type flood struct {
 
 	client  http.Client
 	content []byte
+	// uploadID names the multipart upload that all parts belong to.
+	uploadID string
 }
 
 type request struct {
@@ -55,12 +60,35 @@ func main() {
 	command.client.Transport = &http.Transport{MaxIdleConnsPerHost: command.Clients}
 	command.content = make([]byte, largeSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(command.content) // It never fails.
-	if command.Kind != "prepare" {
-		command.runClients()
-	} else if err := command.prepareBucket(); err != nil {
+	var err error
+	switch command.Kind {
+	case "prepare":
+		err = command.prepareBucket()
+	case "part":
+		err = command.createUpload()
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "flood:", err)
 		os.Exit(1)
 	}
+	if command.Kind != "prepare" {
+		command.runClients()
+	}
+}
+
+func (f *flood) createUpload() error {
+	var body bytes.Buffer
+	_, _ = f.sendRequest(context.Background(), request{method: http.MethodPut}, io.Discard) // The bucket may exist.
+	status, err := f.sendRequest(context.Background(), request{method: http.MethodPost, path: "/parts?uploads="}, &body)
+	if status != http.StatusOK {
+		return errors.Join(fmt.Errorf("POST /flood/parts?uploads returned status %d, expected 200", status), err)
+	}
+	var result struct {
+		UploadID string `xml:"UploadId"`
+	}
+	err = xml.Unmarshal(body.Bytes(), &result)
+	f.uploadID = result.UploadID
+	return err
 }
 
 func (f *flood) prepareBucket() error {
@@ -74,7 +102,7 @@ func (f *flood) prepareBucket() error {
 		requests = append(requests, request{http.MethodPut, fmt.Sprint("/small/", index), f.content[:1000], nil})
 	}
 	for _, next := range requests {
-		if status, err := f.sendRequest(context.Background(), next); status != http.StatusOK {
+		if status, err := f.sendRequest(context.Background(), next, io.Discard); status != http.StatusOK {
 			return errors.Join(fmt.Errorf("PUT /flood%s returned status %d, expected 200", next.path, status), err)
 		}
 	}
@@ -99,14 +127,17 @@ func (f *flood) buildRequest(clientIndex int) request {
 		return request{http.MethodPut, outputPath, nil, http.Header{"X-Amz-Copy-Source": {"/flood" + largePath}}}
 	case "put":
 		return request{http.MethodPut, outputPath, f.content, nil}
+	case "part":
+		path := fmt.Sprintf("/parts?partNumber=%d&uploadId=%s", 1+rand.N(maxPartCount), url.QueryEscape(f.uploadID))
+		return request{http.MethodPut, path, f.content, nil}
 	case "get", "anonymous":
 		return request{method: http.MethodGet, path: largePath}
 	}
 	return request{method: http.MethodGet, path: fmt.Sprint("/small/", rand.N(smallCount))}
 }
 
-// sendRequest returns a status of zero with its error.
-func (f *flood) sendRequest(ctx context.Context, next request) (status int, err error) {
+// sendRequest copies the response's body to output. It returns a status of zero with its error.
+func (f *flood) sendRequest(ctx context.Context, next request, output io.Writer) (status int, err error) {
 	sent, err := http.NewRequestWithContext(ctx, next.method, f.Endpoint+"/flood"+next.path, bytes.NewReader(next.body))
 	if err != nil {
 		return 0, err
@@ -128,7 +159,7 @@ func (f *flood) sendRequest(ctx context.Context, next request) (status int, err 
 		return 0, err
 	}
 	defer response.Body.Close()
-	if _, err := io.Copy(io.Discard, response.Body); err != nil {
+	if _, err := io.Copy(output, response.Body); err != nil {
 		return 0, err
 	}
 	return response.StatusCode, nil
@@ -143,7 +174,7 @@ func (f *flood) runClients() {
 	for clientIndex := range f.Clients {
 		clients.Go(func() {
 			for {
-				status, _ := f.sendRequest(ctx, f.buildRequest(clientIndex)) // The status shows a failure.
+				status, _ := f.sendRequest(ctx, f.buildRequest(clientIndex), io.Discard) // The status shows a failure.
 				if ctx.Err() != nil {
 					return
 				}
@@ -155,6 +186,6 @@ func (f *flood) runClients() {
 	}
 	clients.Wait()
 	for _, status := range slices.Sorted(maps.Keys(counts)) {
-		fmt.Printf("%d:%.0f/s ", status, float64(counts[status])/f.Duration.Seconds())
+		fmt.Printf("%d:%.1f/s ", status, float64(counts[status])/f.Duration.Seconds())
 	}
 }

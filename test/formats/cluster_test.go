@@ -69,13 +69,16 @@ func generateContent(label string, size int) []byte {
 	return content
 }
 
-// createCluster gives the metadata nodes fixed addresses, because their directories store them.
 func createCluster(t *testing.T) *harness.Cluster {
+	return createClusterWithOptions(t, harness.Options{DataNodeCount: 3})
+}
+
+// createClusterWithOptions gives the metadata nodes fixed addresses, because their directories store them.
+func createClusterWithOptions(t *testing.T, options harness.Options) *harness.Cluster {
 	firstPort := harness.ReserveFixedPorts(t)
-	cluster := harness.CreateCluster(t, harness.Options{
-		DataNodeCount: 3, GatewayCount: 1, PartitionCount: 16, GCGrace: 8 * time.Second,
-		Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
-	})
+	options.GatewayCount, options.PartitionCount, options.GCGrace = 1, 16, 8*time.Second
+	options.Arguments = map[string][]string{"gateway": {"--cache-size=0"}}
+	cluster := harness.CreateCluster(t, options)
 	require.NoError(t, cluster.Dev.UpdateLayout(func(layout *devcluster.Layout) error {
 		for index, member := range layout.ListNodes(harness.RoleMeta) {
 			node, err := layout.FindNode(member.Name)

@@ -65,7 +65,10 @@ func startArchivedCluster(t *testing.T, path string) *harness.Cluster {
 }
 
 func extractCluster(t *testing.T, path string) *harness.Cluster {
-	cluster := createCluster(t)
+	return extractArchive(t, path, createCluster(t))
+}
+
+func extractArchive(t *testing.T, path string, cluster *harness.Cluster) *harness.Cluster {
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer archive.Close()

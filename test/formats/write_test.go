@@ -19,8 +19,8 @@ import (
 
 var archivePath = flag.String("archive", "", "new file to which TestWriteArchive writes a cluster")
 
-// TestWriteArchive writes an archive of the current format and checks it. With -archive it keeps
-// a small archive. Without, it checks a full one and keeps nothing.
+// TestWriteArchive writes an archive of the current format and checks it. With -archive it keeps a small archive, and
+// one of the same name in featuresDirectory. Without, it checks a full one and keeps nothing.
 func TestWriteArchive(t *testing.T) {
 	path, size := *archivePath, smallArchive
 	if path == "" {
@@ -28,6 +28,13 @@ func TestWriteArchive(t *testing.T) {
 	}
 	if t.Run("write", func(t *testing.T) { writeArchive(t, size, path) }) {
 		t.Run("open", func(t *testing.T) { checkArchive(t, path) })
+	}
+	if *archivePath == "" {
+		return
+	}
+	path = filepath.Join(filepath.Dir(path), featuresDirectory, filepath.Base(path))
+	if t.Run("write features", func(t *testing.T) { writeFeatureArchive(t, path) }) {
+		checkFeatureArchive(t, path)
 	}
 }
 
@@ -72,6 +79,11 @@ func writeArchive(t *testing.T, size archiveSize, path string) {
 	for _, name := range cluster.ListNames(harness.RoleMeta, harness.RoleData) {
 		require.NoError(t, os.Rename(cluster.Dev.GetNodeDirectory(name), filepath.Join(staging, name)))
 	}
+	packArchive(t, cluster, staging, path)
+}
+
+// packArchive adds the cluster's access key to the directory staging, and compresses that to the new file path.
+func packArchive(t *testing.T, cluster *harness.Cluster, staging, path string) {
 	layout := cluster.GetLayout()
 	encodedKey, err := json.Marshal(accessKey{layout.AccessKeyID, layout.SecretAccessKey})
 	require.NoError(t, err)

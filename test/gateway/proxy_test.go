@@ -131,11 +131,11 @@ func deletePhotoList(ctx context.Context, client *s3.Client, bucket *string) err
 	return err
 }
 
-func copyPhoto(ctx context.Context, client *s3.Client, bucket *string) error {
-	_, err := client.CopyObject(ctx, &s3.CopyObjectInput{
-		Bucket: bucket, Key: photoKey, CopySource: new("source/photo"),
-	})
-	return err
+func buildCopy(source string) mutation {
+	return func(ctx context.Context, client *s3.Client, bucket *string) error {
+		_, err := client.CopyObject(ctx, &s3.CopyObjectInput{Bucket: bucket, Key: photoKey, CopySource: &source})
+		return err
+	}
 }
 
 func buildACL(acl types.ObjectCannedACL) mutation {
@@ -171,21 +171,28 @@ func TestMutationAbandonedBehindProxyUndoesNoLaterOne(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 2})
 	cluster.CreateBucket("source").PutRandomObject(*photoKey, 1000)
 	direct := cluster.NewS3Client("gateway-2")
+	// A copy from a coded class to the standard one shares no blob, and so waits for the data nodes.
+	_, err := direct.PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: new("source"), Key: new("cold"), Body: bytes.NewReader(make([]byte, 1000)),
+		StorageClass: types.StorageClassStandardIa,
+	})
+	require.NoError(t, err)
 	gateway, dataNodes := []string{"gateway-1"}, cluster.ListNames(devcluster.RoleData)
 	put := buildPut([]byte("content"))
 	for name, test := range map[string]struct {
 		pausedNodes               []string
 		earlier, abandoned, later mutation
 	}{
-		"delete":            {gateway, put, deletePhoto, put},
-		"delete-objects":    {gateway, put, deletePhotoList, put},
-		"put":               {gateway, put, put, deletePhoto},
-		"put-large":         {gateway, put, buildPut(make([]byte, 2<<20)), deletePhoto},
-		"put-slow-replicas": {dataNodes, put, put, deletePhoto},
-		"copy":              {dataNodes, put, copyPhoto, deletePhoto},
-		"acl":               {gateway, put, buildACL("public-read"), buildACL("private")},
-		"versioning":        {gateway, put, buildVersioning("Suspended"), buildVersioning("Enabled")},
-		"delete-bucket":     {gateway, createBucket, deleteBucket, createBucket},
+		"delete":             {gateway, put, deletePhoto, put},
+		"delete-objects":     {gateway, put, deletePhotoList, put},
+		"put":                {gateway, put, put, deletePhoto},
+		"put-large":          {gateway, put, buildPut(make([]byte, 2<<20)), deletePhoto},
+		"put-slow-replicas":  {dataNodes, put, put, deletePhoto},
+		"copy":               {gateway, put, buildCopy("source/photo"), deletePhoto},
+		"copy-slow-replicas": {dataNodes, put, buildCopy("source/cold"), deletePhoto},
+		"acl":                {gateway, put, buildACL("public-read"), buildACL("private")},
+		"versioning":         {gateway, put, buildVersioning("Suspended"), buildVersioning("Enabled")},
+		"delete-bucket":      {gateway, createBucket, deleteBucket, createBucket},
 	} {
 		t.Run(name, func(t *testing.T) {
 			front := startProxy(t, cluster)

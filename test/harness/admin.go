@@ -43,6 +43,7 @@ func NewCommand(t testing.TB, variables []string, program string, arguments ...s
 	})
 	isolation := []string{
 		"AWS_EC2_METADATA_DISABLED=true", "AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
+		"GORACE=atexit_sleep_ms=0", // Otherwise each successful command with the race detector takes a second longer.
 	}
 	command.Env = slices.Concat(inherited, isolation, variables)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"al.essio.dev/pkg/shellescape"
+	"golang.org/x/sys/unix"
 )
 
 // LimitMemory moves a node into a child of the test's own cgroup, where the kernel kills it if it
@@ -42,6 +43,13 @@ func (c *Cluster) StartInCgroup(name string, limitBytes int64) {
 
 // createCgroup returns the path of the new cgroup's list of processes.
 func (c *Cluster) createCgroup(name string, limitBytes int64) (processesPath string, err error) {
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(c.Dev.Directory, &fileSystem); err != nil {
+		return "", err
+	}
+	if fileSystem.Type == unix.TMPFS_MAGIC {
+		return "", errors.New("TMPDIR is a tmpfs, so the node's files would count as its memory")
+	}
 	membership, err := os.ReadFile("/proc/self/cgroup")
 	if err != nil {
 		return "", err

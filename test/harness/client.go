@@ -14,6 +14,7 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	"github.com/stretchr/testify/require"
 
@@ -79,6 +80,18 @@ func (b *Bucket) GetObject(ctx context.Context, key string) ([]byte, error) {
 func (b *Bucket) DeleteObject(ctx context.Context, key string) error {
 	_, err := b.Client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.Name, Key: &key})
 	return err
+}
+
+// PutCodedObject is PutRandomObject with a storage class for erasure coding.
+func (b *Bucket) PutCodedObject(key string, size int) []byte {
+	b.t.Helper()
+	content := make([]byte, size)
+	_, _ = rand.Read(content) // rand.Read never fails.
+	_, err := b.Client.PutObject(b.t.Context(), &s3.PutObjectInput{
+		Bucket: &b.Name, Key: &key, Body: bytes.NewReader(content), StorageClass: types.StorageClassStandardIa,
+	})
+	require.NoError(b.t, err)
+	return content
 }
 
 // PutRandomObject uploads size random bytes, requires success, and returns them.

@@ -60,6 +60,15 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	return StartAnotherCluster(t, options)
 }
 
+// StartPriorityCluster is StartCluster ahead of the other waiting tests. It is for a test that takes minutes, and
+// would prolong the whole run if it began last.
+func StartPriorityCluster(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	GetBinary(t)
+	reserveProcessors(t, true)
+	return StartAnotherCluster(t, options)
+}
+
 // StartAnotherCluster starts a further cluster for a test that has called StartCluster.
 func StartAnotherCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()

@@ -15,6 +15,13 @@ import (
 	"photostore/internal/ops/devcluster"
 )
 
+// The race detector slows the servers about tenfold. On a busy machine, the usual open loop would overload them, and
+// they would rightly refuse requests. With these bounds the load slows down instead.
+const (
+	maxRaceRate        = 100
+	maxRaceConnections = 16
+)
+
 // LoadOptions describe background load. The zero value is 300 requests a second of gets, ranges,
 // puts and deletes of small objects, through every gateway, without retries.
 type LoadOptions struct {
@@ -44,10 +51,14 @@ func (c *Cluster) StartLoad(options LoadOptions) *Load {
 	if options.Endpoints == nil {
 		options.Endpoints = layout.ListAddresses(RoleGateway, "http://")
 	}
+	connectionCount := 256
+	if hasRaceDetector() {
+		connectionCount = maxRaceConnections
+	}
 	generator, err := bench.NewGenerator(bench.Target{
 		Endpoints: options.Endpoints, Bucket: "load", Region: devcluster.Region,
 		AccessKeyID: layout.AccessKeyID, SecretAccessKey: layout.SecretAccessKey,
-		Connections: max(256, options.Concurrency), Timeout: 30 * time.Second, Retries: options.Retries,
+		Connections: max(connectionCount, options.Concurrency), Timeout: 30 * time.Second, Retries: options.Retries,
 	}, bench.Workload{
 		Mix: cmp.Or(options.Mix, "get:10,range:2,put:6,delete:2"), Keys: cmp.Or(options.Keys, "newest,uniform"),
 		Sizes:  cmp.Or(options.Sizes, bench.DefaultSizes),
@@ -57,11 +68,15 @@ func (c *Cluster) StartLoad(options LoadOptions) *Load {
 	c.t.Cleanup(generator.Close)
 	require.NoError(c.t, generator.Preload(c.t.Context(), bench.Shard{Count: 1}))
 
-	run := bench.Load{Concurrency: options.Concurrency, Duration: time.Hour, Limits: bench.Limits{
-		Read: bench.DefaultReadLimit, Write: bench.DefaultWriteLimit,
-	}}
+	run := bench.Load{
+		Concurrency: options.Concurrency, Duration: time.Hour,
+		Limits: bench.Limits{Read: bench.DefaultReadLimit, Write: bench.DefaultWriteLimit},
+	}
 	if options.Concurrency == 0 {
 		run.Rate = cmp.Or(options.Rate, 300)
+		if hasRaceDetector() {
+			run.Rate, run.MaxQueueDelay = min(run.Rate, maxRaceRate), run.Duration
+		}
 	}
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var result *bench.Result

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"testing"
@@ -65,8 +66,9 @@ func acquireResource(t testing.TB, kind string, indexes []int, isUsable func(ind
 }
 
 // acquireProcessors locks one of the processors on which this process may run, so test runs with disjoint
-// affinities do not wait for each other.
-func acquireProcessors(t testing.TB) io.Closer {
+// affinities do not wait for each other. Hundreds of tests may wait. Of those without hasPriority, only one at a time
+// competes for a processor.
+func acquireProcessors(t testing.TB, hasPriority bool) io.Closer {
 	t.Helper()
 	var affinity unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &affinity))
@@ -77,7 +79,12 @@ func acquireProcessors(t testing.TB) io.Closer {
 		}
 	}
 	processors = processors[:min(len(processors), max(len(processors)/processorsPerCluster, 2))]
-	_, lock := acquireResource(t, "processors", processors, func(int) bool { return true })
+	isUsable := func(int) bool { return true }
+	if !hasPriority {
+		_, queueHead := acquireResource(t, fmt.Sprint("queue-", len(processors)), processors[:1], isUsable)
+		defer queueHead.Close()
+	}
+	_, lock := acquireResource(t, "processors", processors, isUsable)
 	return lock
 }
 
@@ -85,8 +92,29 @@ func acquireProcessors(t testing.TB) io.Closer {
 // StartCluster calls it; a test that starts processes by other means calls it once itself.
 func ReserveProcessors(t testing.TB) {
 	t.Helper()
-	lock := acquireProcessors(t)
-	t.Cleanup(func() { lock.Close() })
+	reserveProcessors(t, false)
+}
+
+func reserveProcessors(t testing.TB, hasPriority bool) {
+	t.Helper()
+	lock, startTime := acquireProcessors(t, hasPriority), time.Now()
+	t.Cleanup(func() {
+		lock.Close()
+		recordDuration(t, time.Since(startTime))
+	})
+}
+
+// recordDuration appends a line to the file in PHOTOSTORE_TEST_DURATIONS, if that is set. The durations that go test
+// prints include the wait for processors.
+func recordDuration(t testing.TB, duration time.Duration) {
+	path := os.Getenv("PHOTOSTORE_TEST_DURATIONS")
+	if path == "" {
+		return
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	require.NoError(t, err)
+	_, err = fmt.Fprintf(file, "%.0f s %s race=%t\n", duration.Seconds(), t.Name(), hasRaceDetector())
+	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 // ReservePorts returns the first of 200 ports that no other test uses until this one ends.
@@ -111,7 +139,7 @@ func ReserveFixedPorts(t testing.TB) int {
 	t.Helper()
 	fixedPortsReservation.once.Do(func() {
 		_, lock := acquireResource(t, "fixed-ports", []int{0}, func(int) bool { return true })
-		fixedPortsReservation.locks = []io.Closer{lock, acquireProcessors(t)}
+		fixedPortsReservation.locks = []io.Closer{lock, acquireProcessors(t, true)}
 	})
 	return fixedPort
 }

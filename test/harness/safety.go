@@ -3,6 +3,7 @@ package harness
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ type StoredBlob struct {
 	model.BlobRef
 	Key     string
 	Holders []*ring.Node
+	// Stripe is set for a fragment. The fragments of its stripe stand in for a coded blob.
+	Stripe *model.Stripe
 }
 
 // Inspector compares what the status says with what the disks hold. It uses neither the
@@ -57,9 +60,38 @@ func (i *Inspector) listBlobs(ctx context.Context) (blobs []StoredBlob, err erro
 		}
 		query.Cursor = result.Manifests.Next
 		if len(query.Cursor) == 0 {
-			return blobs, nil
+			return i.replaceCodedBlobs(ctx, blobs)
 		}
 	}
+}
+
+// replaceCodedBlobs returns blobs with the fragments of each stripe in place of its members.
+func (i *Inspector) replaceCodedBlobs(ctx context.Context, blobs []StoredBlob) (replaced []StoredBlob, _ error) {
+	if placementMap := i.client.GetMap(); placementMap == nil || placementMap.GetGroupCount() == 0 {
+		return blobs, nil
+	}
+	isListed := map[model.BlobID]bool{}
+	for group := range slices.Chunk(blobs, indexquery.MaxStripesPerQuery) {
+		var query indexquery.Query
+		for _, blob := range group {
+			query.Stripes = append(query.Stripes, blob.ID)
+		}
+		result, _, err := i.client.Query(ctx, query)
+		if err != nil {
+			return nil, err
+		}
+		for index, stripe := range result.Stripes {
+			if stripe == nil {
+				replaced = append(replaced, group[index])
+			} else if !isListed[stripe.ID] {
+				isListed[stripe.ID] = true
+				for fragment := range stripe.Fragments() {
+					replaced = append(replaced, StoredBlob{BlobRef: fragment, Key: group[index].Key, Stripe: stripe})
+				}
+			}
+		}
+	}
+	return replaced, nil
 }
 
 // FindHolders replaces the holders of the blobs by those of nodes that have a copy now.
@@ -106,7 +138,10 @@ func (i *Inspector) LocateBlobs() ([]StoredBlob, error) {
 	if err := i.FindHolders(ctx, blobs, nodes); err != nil {
 		return nil, err
 	}
-	// The blobs of a version that was deleted meanwhile may have been collected.
+	// The blobs of a version that was deleted or coded meanwhile may have been collected.
+	if _, err := i.client.RefreshMap(ctx); err != nil {
+		return nil, err
+	}
 	remaining, err := i.listBlobs(ctx)
 	isRemaining := map[model.BlobID]bool{}
 	for _, blob := range remaining {
@@ -116,7 +151,8 @@ func (i *Inspector) LocateBlobs() ([]StoredBlob, error) {
 }
 
 // CheckStatus returns the status. If that says SAFE, it requires that the disks hold N copies of
-// every blob, in as many of the stated failure domains as possible. It draws no conclusion if the map
+// every blob, in as many of the stated failure domains as possible, and that every stripe survives the loss of any
+// N - 1 nodes. It draws no conclusion if the map
 // changed meanwhile or a node did not answer.
 //
 // A node whose disk was replaced must have become ready before the call.
@@ -135,7 +171,8 @@ func (i *Inspector) CheckStatus() *statusapi.Status {
 		return status
 	}
 	i.SafeCount++
-	for _, blob := range blobs {
+	i.checkStripes(blobs, status.ReplicaCount)
+	for _, blob := range slices.DeleteFunc(blobs, func(blob StoredBlob) bool { return blob.Stripe != nil }) {
 		var names []string
 		domains := map[string]bool{}
 		for _, holder := range blob.Holders {
@@ -147,6 +184,33 @@ func (i *Inspector) CheckStatus() *statusapi.Status {
 			"the status says SAFE with the spread %+v, but the copies of %s are on %v", status.Spread, blob.Key, names)
 	}
 	return status
+}
+
+func (i *Inspector) checkStripes(blobs []StoredBlob, replicaCount int) {
+	i.cluster.t.Helper()
+	// soleCounts has, for each stripe, the number of fragments that only one node holds, by node.
+	soleCounts := map[*model.Stripe]map[model.NodeID]int{}
+	for _, blob := range blobs {
+		if blob.Stripe == nil {
+			continue
+		}
+		require.NotEmpty(i.cluster.t, blob.Holders,
+			"the status says SAFE, but no node has fragment %s of the stripe of %s", blob.ID, blob.Key)
+		if soleCounts[blob.Stripe] == nil {
+			soleCounts[blob.Stripe] = map[model.NodeID]int{}
+		}
+		if len(blob.Holders) == 1 {
+			soleCounts[blob.Stripe][blob.Holders[0].ID]++
+		}
+	}
+	for stripe, byNode := range soleCounts {
+		counts, lostCount := slices.Sorted(maps.Values(byNode)), 0
+		for _, count := range counts[max(0, len(counts)-(replicaCount-1)):] {
+			lostCount += count
+		}
+		require.LessOrEqual(i.cluster.t, lostCount, int(stripe.Code.ParityCount),
+			"the status says SAFE, but stripe %s has these counts of fragments by node: %v", stripe.ID, byNode)
+	}
 }
 
 // WaitForStatus is Cluster.WaitForStatus with CheckStatus for each poll.

@@ -36,7 +36,7 @@ func (c *Cluster) readDataKeys() map[model.DataKeyID]*model.DataKey {
 }
 
 // decryptRecords returns a segment file with the content of each sealed block in the place of its
-// ciphertext. It follows docs/formats.md and verifies nothing, so it also decrypts damaged blocks.
+// ciphertext. It follows package seal's comment and verifies nothing, so it also decrypts damaged blocks.
 func decryptRecords(file []byte, keys map[model.DataKeyID]*model.DataKey) []byte {
 	const magic, headerSize, sizeOffset, nameLengthsSize = "\xb1PS\x02", 40, 24, 4
 	decrypted := slices.Clone(file)

@@ -80,14 +80,19 @@ func (c *call) sendMutation(message request, successStatus int, rejectionStatuse
 
 func (c *call) putObject(isMultipart bool) error {
 	written := content{seed: c.random.Uint64(), size: drawSize(c.random, c.group.hasLargeObjects), key: c.Key}
+	var header http.Header
+	if c.client.config.HasCodedObjects && c.random.IntN(codedPutDivisor) == 0 {
+		written.size = max(written.size, minCodedSize+c.random.IntN(minCodedSize/16))
+		header = http.Header{"X-Amz-Storage-Class": {"STANDARD_IA"}}
+	}
 	c.IsLarge = written.size >= largeSize
 	body := written.generateBytes()
-	message := request{method: http.MethodPut, path: c.group.getPath(c.Key), body: body}
+	message := request{method: http.MethodPut, path: c.group.getPath(c.Key), header: header, body: body}
 	written.etag = computeETag(body)
 	if isMultipart {
 		parts := splitParts(body)
 		written.etag = computeMultipartETag(parts)
-		completion, err := c.uploadParts(parts)
+		completion, err := c.uploadParts(parts, header)
 		if completion == nil {
 			return err
 		}
@@ -106,9 +111,10 @@ func (c *call) putObject(isMultipart bool) error {
 }
 
 // uploadParts returns the request that completes the upload, or nil if a step failed.
-func (c *call) uploadParts(parts [][]byte) (*request, error) {
+func (c *call) uploadParts(parts [][]byte, header http.Header) (*request, error) {
 	path := c.group.getPath(c.Key)
-	answer, err := c.sendRequest(request{method: http.MethodPost, path: path + "?uploads="}, false, http.StatusOK)
+	creation := request{method: http.MethodPost, path: path + "?uploads=", header: header}
+	answer, err := c.sendRequest(creation, false, http.StatusOK)
 	if answer == nil {
 		return nil, err
 	}

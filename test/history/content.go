@@ -14,6 +14,9 @@ const (
 	minPartSize = 5 << 20
 	// largeSize makes an object span two blobs.
 	largeSize = 8<<20 + minSize
+	// With Config.HasCodedObjects, one put in codedPutDivisor has at least minCodedSize, from which a blob is coded.
+	minCodedSize    = 256 << 10
+	codedPutDivisor = 5
 )
 
 // content describes the body of one write, so that any answer can be compared without storing it.

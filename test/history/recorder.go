@@ -39,6 +39,9 @@ type Config struct {
 	OmitsMultipartUploads     bool
 	// HasLargeObjects gives a part of the puts beside changes of attributes more than one blob.
 	HasLargeObjects bool
+	// HasCodedObjects gives a part of the puts a size and a storage class for erasure coding. One more client then
+	// returns to finished groups, whose objects have had time to enter stripes.
+	HasCodedObjects bool
 	// HasProxy makes some clients leave the connection open when they give up, as a proxy can (I6).
 	HasProxy bool
 }
@@ -117,7 +120,28 @@ func (r *Recorder) RunLoad(ctx context.Context) {
 	for stream := range r.config.ConcurrentGroupCount {
 		streams.Go(func() { r.runStream(ctx, stream) })
 	}
+	if r.config.HasCodedObjects {
+		streams.Go(func() { r.revisitGroups(ctx) })
+	}
 	streams.Wait()
+}
+
+// revisitGroups adds single operations to the finished groups.
+func (r *Recorder) revisitGroups(ctx context.Context) {
+	visitor := r.newWorker(uint64(r.config.ConcurrentGroupCount))
+	defer visitor.client.closeConnections()
+	for ctx.Err() == nil {
+		r.mutex.Lock()
+		groups := r.groups
+		r.mutex.Unlock()
+		if len(groups) > 0 {
+			if group := groups[visitor.random.IntN(len(groups))]; group.hasRoom(2 * contendedOperationLimit) {
+				visitor.runRandomOperation(group)
+				continue
+			}
+		}
+		time.Sleep(errorBackoff)
+	}
 }
 
 // runStream runs one group after another.

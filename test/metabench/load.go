@@ -44,12 +44,25 @@ type interval struct {
 
 // run sends groups until ctx ends. An open loop times each group from its intended start.
 //
-// One goroutine keeps the schedule. A timer for each group would cost more than its lookup.
+// One goroutine keeps the schedule of each client. A timer for each group would cost more than its lookup.
 func (s *stream) run(ctx context.Context, clients []*metaclient.Client) {
 	var groups errgroup.Group
 	groups.SetLimit(s.workerCount)
-	start, requestCtx := time.Now(), context.WithoutCancel(ctx)
-	for number := 0; ctx.Err() == nil; number++ {
+	var schedulers sync.WaitGroup
+	start := time.Now()
+	for first := range clients {
+		schedulers.Go(func() { s.scheduleGroups(ctx, &groups, start, clients, first) })
+	}
+	schedulers.Wait()
+	_ = groups.Wait() // Each group records its own error.
+}
+
+// scheduleGroups starts the groups of the client at index first.
+func (s *stream) scheduleGroups(
+	ctx context.Context, groups *errgroup.Group, start time.Time, clients []*metaclient.Client, first int,
+) {
+	requestCtx := context.WithoutCancel(ctx)
+	for number := first; ctx.Err() == nil; number += len(clients) {
 		intended := start.Add(time.Duration(float64(number*s.groupSize) / float64(s.rate) * float64(time.Second)))
 		if s.rate > 0 {
 			time.Sleep(time.Until(intended))
@@ -61,12 +74,11 @@ func (s *stream) run(ctx context.Context, clients []*metaclient.Client) {
 				timedFrom = sentAt
 			}
 			random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-			err := s.operation(requestCtx, clients[number%len(clients)], random)
+			err := s.operation(requestCtx, clients[first], random)
 			s.recordGroup(timedFrom, sentAt.Sub(timedFrom), err)
 			return nil
 		})
 	}
-	_ = groups.Wait() // Each group records its own error.
 }
 
 func (s *stream) recordGroup(intended time.Time, startDelay time.Duration, err error) {
@@ -129,7 +141,8 @@ func (d dataset) buildCommits(groupSize int, placement *indexcmd.PlacementProof)
 		commands := make([]indexcmd.Command, groupSize)
 		generation := client.GetState().Generation
 		for i := range commands {
-			position := random.IntN(d.objectCount)
+			commands[i] = d.buildSignedCommand(random)
+			position := random.IntN(d.objectCount - d.bulkDeleteCount)
 			var key string
 			switch random.IntN(10) {
 			case 0:
@@ -139,21 +152,33 @@ func (d dataset) buildCommits(groupSize int, placement *indexcmd.PlacementProof)
 			case 1:
 				key = d.getKey(position)
 			default:
-				key = formatKey(position/photosPerUser, random.Uint64(), random.Uint64())
+				key = d.formatKey(position/photosPerUser, random.Uint64(), random.Uint64())
 			}
 			blob := drawBlob(random, generation, model.PartitionID(random.IntN(model.MaxPartitionCount)))
 			commands[i].PutObject = &indexcmd.PutObject{
-				Bucket: d.bucket, Object: buildObject(key, blob), Placement: placement,
+				Bucket: d.bucket, Object: d.buildObject(key, blob), Placement: placement,
 			}
 		}
-		results, err := client.CommitAll(ctx, commands)
-		for _, result := range results {
-			if result.Error != nil {
-				return result.Error
-			}
-		}
-		return err
+		return commitAll(ctx, client, commands)
 	}
+}
+
+// buildSignedCommand returns the fields that a gateway sets for the first attempt of an SDK's request.
+func (d dataset) buildSignedCommand(random *rand.Rand) indexcmd.Command {
+	return indexcmd.Command{AccessKey: d.accessKey, Attempt: &indexcmd.Attempt{
+		Scopes: []uint64{random.Uint64()}, SignedAt: uint32(time.Now().Unix()), Fingerprint: random.Uint32(),
+		Call: random.Uint64(), Number: 1,
+	}}
+}
+
+func commitAll(ctx context.Context, client *metaclient.Client, commands []indexcmd.Command) error {
+	results, err := client.CommitAll(ctx, commands)
+	for _, result := range results {
+		if result.Error != nil {
+			return result.Error
+		}
+	}
+	return err
 }
 
 // buildLookup returns an operation that resolves one key as a gateway does.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -24,10 +23,11 @@ type runCommand struct {
 	datasetFlags
 	Meta              []string      `required:"" env:"PHOTOSTORE_META" help:"Addresses of the metadata nodes."`
 	SecretFile        string        `required:"" env:"PHOTOSTORE_SECRET_FILE" help:"File that holds the cluster secret."`
-	Commits           int           `default:"16000" help:"Commits a second. -1 finds the ceiling in a closed loop."`
-	Lookups           int           `default:"120000" help:"Linearizable lookups a second. -1 finds the ceiling in a closed loop."`
+	AccessKey         string        `required:"" env:"AWS_ACCESS_KEY_ID" help:"ID of the access key that the commands name."`
+	Commits           int           `default:"40000" help:"Commits a second. -1 finds the ceiling in a closed loop."`
+	Lookups           int           `default:"300000" help:"Linearizable lookups a second. -1 finds the ceiling in a closed loop."`
 	Lists             int           `help:"LIST pages of 1,000 keys a second."`
-	UniformPercent    int           `default:"10" help:"Share of the lookups whose key is drawn uniformly. The others follow Zipf's law."`
+	UniformPercent    int           `default:"30" help:"Share of the lookups whose key is drawn uniformly. The others follow Zipf's law."`
 	ReadIndex         bool          `help:"Send lookups through ReadIndex to the fastest member, instead of spreading quorum reads by key."`
 	Warmup            time.Duration `default:"5s" help:"Time before the measurement."`
 	Duration          time.Duration `default:"20s" help:"Time of the measurement."`
@@ -37,12 +37,14 @@ type runCommand struct {
 	LookupConcurrency int           `default:"4096" help:"Lookups in progress at most."`
 	Concurrency       int           `default:"256" help:"Groups of commits, and LIST pages, in progress at most."`
 	ExpiryDays        int           `help:"Set a lifecycle rule that expires photos of this age. The loaded ones date from June 2025 to June 2026, and a lookup of an expired one fails."`
+	BulkDeletes       int           `help:"Then delete this many adjacent keys as DeleteObjects does, list their range, and measure again."`
+	DeleteClients     int           `default:"1" help:"Concurrent requests of --bulk-deletes, with 1,000 keys each."`
+	Evict             []string      `type:"existingdir" help:"The --dir of each metadata node whose tables are dropped from the page cache every second, as if the index were far larger than the memory."`
 	Then              []string      `arg:"" optional:"" help:"A program and its arguments, such as photostore member add. The load is measured again while it runs."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
-	// The heap is small, so the default would collect many times a second, and add that to the latencies.
-	debug.SetGCPercent(800)
+	evictTables(c.Evict)
 	credentials, err := rpc.LoadCredentials(c.SecretFile)
 	if err != nil {
 		return err
@@ -59,7 +61,11 @@ func (c *runCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	streams, err := c.buildStreams(ctx, clients[0])
+	data, err := c.openDataset(ctx, clients[0])
+	if err != nil {
+		return err
+	}
+	streams, err := c.buildStreams(ctx, clients[0], data)
 	if err != nil {
 		return err
 	}
@@ -68,6 +74,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stopLoad()
+	running.Go(func() { wait.Repeat(loadCtx, time.Second, func() { evictTables(c.Evict) }) })
 	for _, stream := range streams {
 		stream.interval.start = time.Now()
 		running.Go(func() { stream.run(loadCtx, clients) })
@@ -75,6 +82,12 @@ func (c *runCommand) Run(ctx context.Context) error {
 	err = measurePhase(streams, "warmup", func() error { return wait.Sleep(ctx, c.Warmup) })
 	for range c.Intervals {
 		err = errors.Join(err, measurePhase(streams, "steady", func() error { return wait.Sleep(ctx, c.Duration) }))
+	}
+	if err == nil && c.BulkDeletes > 0 {
+		deleteKeys := func() error { return data.deleteRange(ctx, clients[0], c.DeleteClients) }
+		err = errors.Join(
+			measurePhase(streams, "deletes", deleteKeys),
+			measurePhase(streams, "after", func() error { return data.listDeletedRange(ctx, clients[0], c.Duration) }))
 	}
 	if err != nil || len(c.Then) == 0 {
 		return err
@@ -84,15 +97,26 @@ func (c *runCommand) Run(ctx context.Context) error {
 	return measurePhase(streams, "program", program.Run)
 }
 
-func (c *runCommand) buildStreams(ctx context.Context, client *metaclient.Client) ([]*stream, error) {
-	resolution, err := client.Resolve(ctx, "", bucketName, "", model.LatestVersion)
+func (c *runCommand) openDataset(ctx context.Context, client *metaclient.Client) (data dataset, err error) {
+	if c.BulkDeletes > c.Objects/2 {
+		return data, fmt.Errorf("--bulk-deletes is %d, expected at most half of %d objects", c.BulkDeletes, c.Objects)
+	}
+	resolution, err := client.Resolve(ctx, c.AccessKey, bucketName, "", model.LatestVersion)
 	if err != nil {
-		return nil, err
+		return data, err
+	} else if resolution.Bucket == nil {
+		return data, fmt.Errorf("bucket %q does not exist: run the fill command first", bucketName)
+	} else if resolution.AccessKey == nil {
+		return data, fmt.Errorf("access key %q does not exist", c.AccessKey)
 	}
-	if resolution.Bucket == nil {
-		return nil, fmt.Errorf("bucket %q does not exist: run the fill command first", bucketName)
-	}
-	data := dataset{objectCount: c.Objects, bucket: resolution.Bucket.ID}
+	return dataset{
+		objectCount: c.Objects, isPlain: c.Plain, bucket: resolution.Bucket.ID, dataKey: client.GetState().SealingKey,
+		accessKey:       indexcmd.AccessKeyRef{ID: c.AccessKey, CreatedAt: resolution.AccessKey.CreatedAt},
+		bulkDeleteCount: c.BulkDeletes,
+	}, nil
+}
+
+func (c *runCommand) buildStreams(ctx context.Context, client *metaclient.Client, data dataset) ([]*stream, error) {
 	if c.ExpiryDays > 0 {
 		if err := data.setExpiryRule(ctx, client, c.ExpiryDays); err != nil {
 			return nil, err

@@ -20,6 +20,7 @@ func corruptLeaderTables(t *testing.T, cluster *harness.Cluster, bucket *harness
 	cluster.WaitForReadiness("meta-1")
 	cluster.Run("member", "transfer", "meta-1")
 	cluster.Run("member", "verify")
+	cluster.Run("member", "verify", "--resume")
 	bucket.RequireObjects(objects)
 	tables, err := filepath.Glob(filepath.Join(cluster.Dev.GetNodeDirectory("meta-1"), "index", "database-*", "*.sst"))
 	require.NoError(t, err)

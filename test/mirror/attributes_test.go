@@ -39,13 +39,17 @@ func TestUnusualContentHeadersAreMirrored(t *testing.T) {
 	bucket.PutRandomObject("original", 10)
 	for _, input := range []s3.CopyObjectInput{
 		{Key: new("largest"), ContentDisposition: new(strings.Repeat("x", 6<<10))},
-		{Key: new("encoding"), ContentEncoding: new("my-aws-chunked")},
+		{Key: new("encoding"), ContentEncoding: new("my-aws-chunked"), StorageClass: types.StorageClassGlacierIr},
 	} {
 		input.Bucket, input.CopySource = &bucket.Name, new(bucket.Name+"/original")
 		input.MetadataDirective = types.MetadataDirectiveReplace
 		_, err := bucket.Client.CopyObject(t.Context(), &input)
 		require.NoError(t, err)
 	}
-	s.startMirror("photos")
+	s.startMirror("photos", "--storage-classes")
 	s.requireConvergence("photos")
+	mirrored, err := s.destination.HeadObject(t.Context(),
+		&s3.HeadObjectInput{Bucket: &bucket.Name, Key: new("encoding")})
+	require.NoError(t, err)
+	require.Equal(t, types.StorageClassGlacierIr, mirrored.StorageClass)
 }

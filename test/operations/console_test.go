@@ -1,10 +1,12 @@
 package operations
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"syscall"
@@ -17,18 +19,22 @@ import (
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/ops/console"
 	"photostore/test/harness"
 )
 
 // startConsole runs the console until the test ends, and returns its URL.
 func startConsole(t *testing.T, cluster *harness.Cluster) string {
-	url, _ := startConsoleProcess(t, cluster)
+	url, _ := startHTTPCommand(t, cluster, "console")
 	return url
 }
 
-func startConsoleProcess(t *testing.T, cluster *harness.Cluster) (url string, _ *os.Process) {
-	command := cluster.NewCommand(cluster.Dev.Executable, "console", "--json")
-	// The end of the test's context asks the console to stop.
+// startHTTPCommand runs a command that prints a URL and serves it until the test ends.
+func startHTTPCommand(t *testing.T, cluster *harness.Cluster, arguments ...string) (url string, _ *os.Process) {
+	command := cluster.NewCommand(cluster.Dev.Executable, append(arguments, "--json")...)
+	// The end of the test's context asks the command to stop.
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
@@ -76,6 +82,8 @@ func TestConsoleShowsWhatClientsExperience(t *testing.T) {
 	page.waitForText("#reads", `WORKING\s+[1-9]\d*/s`)
 	page.waitForText("#advice", "Nothing needs an operator")
 	load.Stop()
+	cluster.Run("notify", "add", "unused", "--webhook", "http://"+cluster.GetNode("gateway-1").Address)
+	page.waitForText("#events", `unused\s+delivering`)
 
 	cluster.Kill("gateway-1")
 	page.waitForText("#reads", `REFUSED\s+no gateway is up`)
@@ -107,7 +115,7 @@ func TestHungConsoleShowsNeitherAnOldOutageNorANewTime(t *testing.T) {
 	t.Parallel()
 	harness.SkipWithoutPrograms(t)
 	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 3, GatewayCount: 1})
-	url, process := startConsoleProcess(t, cluster)
+	url, process := startHTTPCommand(t, cluster, "console")
 	page := openPage(t, url)
 	cluster.Kill("meta-1", "meta-2")
 	page.waitForText("title", "^REFUSED")
@@ -225,3 +233,28 @@ func TestOutageReportOfHungMembersArrivesWithinItsLifetime(t *testing.T) {
 	}
 	t.Fatalf("none of %d reports of the outage arrived within %v", attemptCount, reportLifetime)
 }
+
+// Erasure coding needs a dozen data nodes, so a fixed status stands for the cluster.
+func TestConsoleShowsTheCodedShare(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutPrograms(t)
+	var status statusapi.Status
+	require.NoError(t, json.Unmarshal([]byte(`{"leader": "meta-1", "safety": "safe", "replicas": 3, "advice": [],
+		"meta_nodes": [], "data_nodes": [], "gateways": [], "partitions": {"by_copy_count": []},
+		"erasure_coding": {"code": "7+5", "coded_fraction": 0.8, "queued_blobs": 1200},
+		"stripe_groups": {"total": 64, "incomplete": 2}}`), &status))
+	server := httptest.NewServer(console.NewHandler("token", fixedStatus{status: &status}))
+	t.Cleanup(server.Close)
+	openPage(t, server.URL+"/token/").waitForText("#safety",
+		`About 80% of the bytes are erasure-coded with 7\+5, 1,200 blobs queued\s+2 of 64 stripe groups without all`)
+}
+
+// fixedStatus is a console.Cluster without buckets.
+type fixedStatus struct {
+	console.Cluster
+	status *statusapi.Status
+}
+
+func (c fixedStatus) ReadStatus(context.Context) (*statusapi.Status, error) { return c.status, nil }
+
+func (fixedStatus) ListBuckets(context.Context) ([]indexquery.BucketUsage, error) { return nil, nil }

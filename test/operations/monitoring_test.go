@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	alertsPath    = "../../deploy/prometheus/alerts.yml"
-	dashboardPath = "../../deploy/grafana/dashboard.json"
+	alertsPath     = "../../deploy/prometheus/alerts.yml"
+	prometheusPath = "../../deploy/prometheus/prometheus.yml"
+	dashboardPath  = "../../deploy/grafana/dashboard.json"
 )
 
 func readText(t *testing.T, path string) string {
@@ -53,6 +54,14 @@ func TestEveryMetricInTheRulesDashboardAndManualIsExported(t *testing.T) {
 	bucket.RequireObject("photo", bucket.PutRandomObject("photo", 1000))
 	_, err := bucket.GetObject(t.Context(), "missing")
 	require.Error(t, err)
+	cluster.Run("notify", "add", "unused", "--webhook", "http://"+cluster.GetNode("gateway-1").Address)
+	harness.WaitUntil(t, func() error {
+		if cluster.ScrapeMetrics("meta-1")["photostore_events_delivered_total"] == nil {
+			return errors.New("the leader has not started the delivery")
+		}
+		return nil
+	})
+	cluster.Run("bucket", "quota", "photos", "--size", "1GB")
 	exported := listExportedNames(cluster)
 
 	pages, err := filepath.Glob("../../docs/*.md")
@@ -86,6 +95,7 @@ func TestPromtoolAcceptsTheRulesAndTheDashboardQueries(t *testing.T) {
 	queriesPath := filepath.Join(t.TempDir(), "queries.yml")
 	require.NoError(t, os.WriteFile(queriesPath, []byte(rules), 0o600))
 	harness.RequireSuccess(t, harness.NewCommand(t, nil, "promtool", "check", "rules", alertsPath, queriesPath))
+	harness.RequireSuccess(t, harness.NewCommand(t, nil, "promtool", "check", "config", prometheusPath))
 	harness.RequireSuccess(t, harness.NewCommand(t, nil, "promtool", "test", "rules", "testdata/alerts_test.yml"))
 }
 

@@ -34,7 +34,7 @@ func startBalancedLoad(t *testing.T) (*harness.Cluster, *harness.Load) {
 	return cluster, cluster.StartLoad(harness.LoadOptions{Rate: 200, Endpoints: []string{balancer.URL}})
 }
 
-// restartEveryNode follows the rolling restart of docs/deploy.md.
+// restartEveryNode follows the rolling restart of docs/upgrade.md.
 func restartEveryNode(t *testing.T, cluster *harness.Cluster, load *harness.Load) {
 	for _, name := range cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway) {
 		signalledAt := time.Now()

@@ -56,7 +56,7 @@ func writeOverlay(t *testing.T, path, source string) (overlayPath string) {
 }
 
 func TestEachBugMatchesTheSource(t *testing.T) {
-	for _, planted := range slices.Concat(bugs, recoveryLogBugs, placementBugs) {
+	for _, planted := range slices.Concat(bugs, recoveryLogBugs, placementBugs, stripeBugs) {
 		t.Run(planted.name, func(t *testing.T) { applyBug(t, planted) })
 	}
 }
@@ -65,7 +65,7 @@ func TestEachBugFailsItsCheck(t *testing.T) {
 	if !*isPlanting {
 		t.Skip("needs the flag -plant")
 	}
-	for _, planted := range slices.Concat(bugs, recoveryLogBugs, placementBugs) {
+	for _, planted := range slices.Concat(bugs, recoveryLogBugs, placementBugs, stripeBugs) {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
 			path, source := applyBug(t, planted)

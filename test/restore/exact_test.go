@@ -251,6 +251,22 @@ func TestRestoreOnNewAddressesNeedsTheFormerMembersStopped(t *testing.T) {
 	c.restoreAndCompare(expected, "--meta", address, "--former-members-stopped")
 }
 
+func TestRestoreLeavesOutARemovedMemberButNoOther(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 3, DataNodeCount: 3})
+	c.Run("member", "transfer", "meta-2")
+	c.Run("member", "remove", "meta-1")
+	c.makeChanges("photo")
+	expected := c.describeState()
+	c.WipeMetadata()
+	c.Kill("meta-1", "meta-3")
+	require.Contains(t, c.TryRun("restore").Stderr, "no metadata node answers at")
+
+	c.Start("meta-3")
+	require.Contains(t, c.Run("restore"), "on 2 metadata nodes")
+	c.WaitForReadiness("gateway-1")
+	require.Equal(t, expected, c.describeState())
+}
+
 func TestInterruptedRestoreCanBeRepeated(t *testing.T) {
 	c := startRecoverableCluster(t, harness.Options{DataNodeCount: 3})
 	c.makeChanges("photo")

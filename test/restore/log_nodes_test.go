@@ -11,8 +11,44 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
 	"photostore/test/harness"
 )
+
+func (c *recoverableCluster) readAppliedIndex() uint64 {
+	state, err := c.ConnectMetadata().RefreshState(c.t.Context())
+	require.NoError(c.t, err)
+	return uint64(state.Index)
+}
+
+// waitForEvidence returns once getIndex gives at least expected for each of the named data nodes.
+func (c *recoverableCluster) waitForEvidence(names []string, getIndex func(*wire.LogEvidence) uint64, expected uint64) {
+	client := c.ConnectMetadata()
+	placementMap, err := client.RefreshMap(c.t.Context())
+	require.NoError(c.t, err)
+	for node := range placementMap.Nodes() {
+		if !slices.Contains(names, node.Name) {
+			continue
+		}
+		harness.WaitUntil(c.t, func() error {
+			evidence, err := wire.MethodReadLogEvidence.Call(
+				c.t.Context(), client.GetTransport(), node.Address, &node.Disk)
+			if err == nil && getIndex(evidence) < expected {
+				return fmt.Errorf("%s knows of index %d, expected %d", node.Name, getIndex(evidence), expected)
+			}
+			return err
+		})
+	}
+}
+
+func getWitnessIndex(evidence *wire.LogEvidence) uint64 { return evidence.Witness.Index }
+
+func getAnchorIndex(evidence *wire.LogEvidence) uint64 {
+	if evidence.Anchor == nil {
+		return 0
+	}
+	return evidence.Anchor.Last.Index
+}
 
 // One SSD can hold both the index and the log directories, so that only the hard disks know of the later changes.
 func TestRestoreRefusesLogDirectoriesThatWereRolledBack(t *testing.T) {
@@ -25,7 +61,7 @@ func TestRestoreRefusesLogDirectoriesThatWereRolledBack(t *testing.T) {
 	c.Start(dataNodes...)
 	c.WaitUntilSettled()
 	later := c.photos.PutRandomObject("later", 100)
-	time.Sleep(2 * time.Second) // The data nodes save their witnesses once a second, and when they stop.
+	c.waitForEvidence(dataNodes, getWitnessIndex, c.readAppliedIndex()) // They save their witnesses when they stop.
 	c.Terminate(dataNodes...)
 	c.WipeMetadata()
 	require.NoError(t, os.RemoveAll(ssd))
@@ -59,9 +95,16 @@ func TestAcceptedLossFindsTheCheckpointWithoutAnyLogDirectory(t *testing.T) {
 	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, LogBytes: 16 << 20})
 	dataNodes := c.ListNames(harness.RoleData)
 	earlier := c.photos.PutRandomObject("earlier", 100)
+	earlierIndex := c.readAppliedIndex()
 	c.replaceCheckpoint()
+	c.waitForEvidence(dataNodes, getAnchorIndex, earlierIndex)
 	later := c.photos.PutRandomObject("later", 100)
-	time.Sleep(2 * time.Second) // The data nodes record the newest segment once a second.
+	harness.WaitUntil(t, func() error {
+		if holders := c.ListHolders(later); !slices.Equal(holders, dataNodes) {
+			return fmt.Errorf("only %v have copied the upload from their log directories", holders)
+		}
+		return nil
+	})
 	c.Kill(dataNodes...)
 	c.WipeMetadata()
 	require.NoError(t, os.RemoveAll(filepath.Dir(c.Dev.GetSSDDirectory("data-1"))))
@@ -97,7 +140,7 @@ func startForkedCluster(t *testing.T) (c *recoverableCluster, informed []string,
 	oldDisk := c.SnapshotDisk("meta-1")
 	c.Resume("meta-1")
 	later = c.photos.PutRandomObject("later", 100)
-	time.Sleep(2 * time.Second) // The data nodes learn of that entry from their heartbeats.
+	c.waitForEvidence(informed, getWitnessIndex, c.readAppliedIndex())
 	c.Terminate(informed...)
 	c.KillAll()
 	c.RollBackDisk("meta-1", oldDisk)

@@ -136,7 +136,8 @@ func (c client) TestPublicReadByPolicy(_ *testing.T) {
 	c.putKeys("public/a", "private/a")
 	anonymous.send("GET", "public/a", "").expectError(403, "AccessDenied")
 	c.send("PUT", "?policy", policy).expectStatus(204)
-	c.send("PUT", "?policy", strings.Replace(policy, "GetObject", "PutObject", 1)).expectError(501, "NotImplemented")
+	c.send("PUT", "?policy", strings.Replace(policy, "GetObject", "GetObjectTorrent", 1)).
+		expectError(501, "NotImplemented")
 	c.send("GET", "?policy", "").expectBody(policy)
 
 	anonymous.send("GET", "public/a", "").expectBody("public/a")

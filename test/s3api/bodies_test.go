@@ -107,13 +107,13 @@ func (c client) TestRefusedUploadLeavesObjectUnchanged(_ *testing.T) {
 	}
 	for _, header := range []string{
 		"X-Amz-Server-Side-Encryption: aws:kms", "X-Amz-Server-Side-Encryption-Customer-Algorithm: AES256",
-		"X-Amz-Object-Lock-Mode: COMPLIANCE", "X-Amz-Grant-Read: id=other", "X-Amz-Acl: public-read-write",
+		"X-Amz-Object-Lock-Future: ON", "X-Amz-Grant-Read: id=other", "X-Amz-Acl: public-read-write",
 		"X-Amz-Storage-Class: GLACIER", "X-Amz-Write-Offset-Bytes: 8", "X-Amz-Checksum-Xxhash64: AAAAAAAAAAA=",
 	} {
 		c.send("PUT", "key", "jello", header).expectError(501, "NotImplemented")
 	}
 	c.send("PUT", "key?x-amz-server-side-encryption=aws:kms", "jello").expectError(501, "NotImplemented")
-	c.send("PUT", "key?retention", "jello").expectError(501, "NotImplemented")
+	c.send("PUT", "key?restore", "jello").expectError(501, "NotImplemented")
 	c.send("DELETE", "key?legal-hold", "").expectError(501, "NotImplemented")
 	c.send("GET", "key", "").expectBody("original")
 }

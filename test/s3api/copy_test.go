@@ -95,3 +95,22 @@ func (c client) TestCopyOfMultipartObjectHasTheMD5OfItsBytes(_ *testing.T) {
 	c.completeUpload("source", id, formatPart(1, helloETag)).expectStatus(200)
 	c.send("PUT", "copy", "", c.formatSourceHeader("source")).expectTexts("ETag", helloETag)
 }
+
+func (c client) TestCopyOfLargeMultipartObjectKeepsItsETagAndParts(_ *testing.T) {
+	id := c.createUpload("source")
+	etag := c.completeUpload("source", id,
+		c.uploadPart("source", id, 1, strings.Repeat("a", 16<<20))+c.uploadPart("source", id, 2, "hello")).
+		findTexts("ETag")[0]
+	c.send("PUT", "copy", "", c.formatSourceHeader("source")).expectTexts("ETag", etag)
+	c.send("DELETE", "source", "").expectStatus(204)
+	c.send("GET", "copy?partNumber=2", "").expectBody("hello").expectHeader("x-amz-mp-parts-count", "2")
+}
+
+func (c client) TestCopyComputesAnotherChecksum(_ *testing.T) {
+	const helloSHA1 = "qvTGHdzF6KLavt4PO0gs2a6pQ00="
+	c.send("PUT", "source", "hello").expectStatus(200)
+	c.send("PUT", "copy", "", c.formatSourceHeader("source"), "X-Amz-Checksum-Algorithm: SHA1").
+		expectTexts("ETag", helloETag).expectTexts("ChecksumSHA1", helloSHA1)
+	c.send("GET", "copy", "", "X-Amz-Checksum-Mode: ENABLED").
+		expectBody("hello").expectHeader("x-amz-checksum-sha1", helloSHA1)
+}

@@ -34,8 +34,11 @@ func (c client) TestLocationBehindTLSProxy(_ *testing.T) {
 		"X-Forwarded-Proto: https, http", `Forwarded: for=192.0.2.1; proto="HTTPS", proto=http`,
 	} {
 		id := c.createUpload("key")
-		c.completeUpload("key", id, c.uploadPart("key", id, 1, "hello"), header).
+		c.withTrustedAddress().completeUpload("key", id, c.uploadPart("key", id, 1, "hello"), header).
 			expectTexts("Location", "https://"+address+"/"+c.bucket+"/key")
+		id = c.createUpload("key")
+		c.completeUpload("key", id, c.uploadPart("key", id, 1, "hello"), header).
+			expectTexts("Location", c.endpoint+"/"+c.bucket+"/key")
 	}
 }
 

@@ -34,7 +34,7 @@ func (c client) TestErrorDetails(*testing.T) {
 }
 
 func (c client) TestRefusalOfSTSHasItsErrorDocument(*testing.T) {
-	c.sendToURL("POST", c.endpoint+"/", "Action=GetCallerIdentity&Version=2011-06-15").
+	c.sendToURL("POST", c.endpoint+"/", "Action=GetSessionToken&Version=2011-06-15").
 		expectStatus(501).expectTexts("Error/Code", "NotImplemented")
 }
 

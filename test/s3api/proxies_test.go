@@ -53,13 +53,17 @@ func (s proxySetup) configureHAProxy() []string {
 func (s proxySetup) configureNginx() []string { return s.configureNginxWith(map[string]string{}) }
 
 func (s proxySetup) configureNginxWith(replacements map[string]string) []string {
+	return s.configureNginxFile("nginx/photostore.conf", replacements)
+}
+
+func (s proxySetup) configureNginxFile(name string, replacements map[string]string) []string {
 	replacements["listen 443"] = "listen " + s.httpAddress + "; listen " + s.httpsAddress
 	main := "daemon off; master_process off; pid nginx.pid; error_log stderr; events { worker_connections " +
 		"4096; } http { "
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		main += module + "_temp_path " + module + "; "
 	}
-	main += "include " + s.writeConfiguration("nginx/photostore.conf", replacements) + "; }"
+	main += "include " + s.writeConfiguration(name, replacements) + "; }"
 	return []string{"-e", "stderr", "-p", s.directory, "-c", s.writeFile("nginx.conf", main)}
 }
 
@@ -110,6 +114,7 @@ func testProxy(t *testing.T, program string, configure func(proxySetup) []string
 	for _, test := range []func(client, *testing.T){
 		client.TestUnusualKeysStayDistinct, client.TestUnsignedChunksWithTrailer, client.TestStoredHeadersSurviveProxy,
 		client.TestVirtualHostURL, client.TestFormUpload, client.TestAWSCLI, client.TestBoto3, client.TestRclone,
+		client.TestSessionWorksWithEveryKindOfSignature,
 	} {
 		test(c.withNewBucket(), t)
 	}

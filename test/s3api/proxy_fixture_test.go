@@ -50,14 +50,18 @@ func startProxyForHandlers(
 	require.NoError(t, command.Start())
 	setup.pid = command.Process.Pid
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test kills it.
-	harness.WaitUntil(t, func() error {
-		connection, err := net.Dial("tcp", setup.httpAddress)
+	setup.waitForListener()
+	return setup
+}
+
+func (s proxySetup) waitForListener() {
+	harness.WaitUntil(s.t, func() error {
+		connection, err := net.Dial("tcp", s.httpAddress)
 		if err != nil {
 			return err
 		}
 		return connection.Close()
 	})
-	return setup
 }
 
 // answerSelections keeps the requests with which nginx selects a gateway from handler.

@@ -30,12 +30,19 @@ type environment struct {
 }
 
 func startEnvironment(t testing.TB, gcGrace time.Duration, gatewayFlags ...string) *environment {
-	cluster := harness.StartCluster(t, harness.Options{
+	return newEnvironment(t, harness.StartCluster(t, buildClusterOptions(gcGrace, gatewayFlags...)))
+}
+
+func buildClusterOptions(gcGrace time.Duration, gatewayFlags ...string) harness.Options {
+	return harness.Options{
 		DataNodeCount: 3, HTTPS: true, GCGrace: gcGrace,
 		Arguments: map[string][]string{
 			string(harness.RoleGateway): append(gatewayFlags, "--domain", virtualHostDomain),
 		},
-	})
+	}
+}
+
+func newEnvironment(t testing.TB, cluster *harness.Cluster) *environment {
 	e := &environment{
 		cluster: cluster, certificates: x509.NewCertPool(), certificatePath: cluster.Dev.GetCertificatePath(),
 	}
@@ -75,7 +82,8 @@ func (c client) runPhotostore(arguments ...string) string {
 // TestAPI runs every Test method of client on one cluster, over HTTP and over HTTPS, because clients
 // change their upload format with the scheme. Select one with -run TestAPI/Ranges.
 func TestAPI(t *testing.T) {
-	e := startEnvironment(t, 0)
+	options := buildClusterOptions(0, "--trusted-proxy", trustedProxyAddress)
+	e := newEnvironment(t, harness.StartPriorityCluster(t, options))
 	for method := range reflect.TypeFor[client]().Methods() {
 		for _, scheme := range []string{"http", "https"} {
 			t.Run(strings.TrimPrefix(method.Name, "Test")+"/"+scheme, func(t *testing.T) {
@@ -87,6 +95,7 @@ func TestAPI(t *testing.T) {
 }
 
 func TestCollectionRemovesOnlyUnreferencedBlobs(t *testing.T) {
+	t.Parallel()
 	c := startEnvironment(t, 8*time.Second).newClient(t, "http")
 	c.putKeys("source", "self")
 	c.send("PUT", "copy", "", c.formatSourceHeader("source")).expectStatus(200)

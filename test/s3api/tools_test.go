@@ -81,7 +81,9 @@ func (c client) TestMinIOClient(t *testing.T) {
 func TestOpenTofu(t *testing.T) {
 	harness.SkipWithoutPrograms(t)
 	t.Parallel()
-	w := startEnvironment(t, 0).newClient(t, "http").newWorkspace()
+	e := startEnvironment(t, 0)
+	e.cluster.Run("notify", "add", "unused", "--webhook", "http://"+e.cluster.GetNode("gateway-1").Address)
+	w := e.newClient(t, "http").newWorkspace()
 	w.bucket += "-tofu"
 	w.variables = []string{"TF_VAR_bucket=" + w.bucket, "TF_CLI_ARGS=-no-color", "CHECKPOINT_DISABLE=1"}
 	w.copyTestdata("bucket.tf")
@@ -92,6 +94,7 @@ func TestOpenTofu(t *testing.T) {
 	w.send("GET", "?tagging", "").expectTexts("TagSet/Tag/Value", "web")
 	w.withoutCredentials().send("GET", "public/hello.txt", "").expectBody("hello")
 	w.send("PUT", "key", "hello", publicACLHeader).expectError(400, "AccessControlListNotSupported")
+	w.send("PUT", "denied", "hello").expectDenial()
 	require.Contains(t, w.send("PUT", "tmp/key", "hello").header.Get("x-amz-expiration"), `rule-id="temporary"`)
 	w.runProgram("tofu", "destroy", "-auto-approve")
 	w.send("HEAD", "", "").expectStatus(404)

@@ -1,12 +1,16 @@
 package salvage
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
@@ -48,6 +52,42 @@ func TestDropLostNeedsForceWhileAReplacedDiskMayHoldTheObjects(t *testing.T) {
 	require.Len(t, listVersionKeys(t, c.photos), 1)
 	c.Run("object", "drop-lost", "--force")
 	require.Empty(t, listVersionKeys(t, c.photos))
+}
+
+func TestStatusIsSafeSoonAfterDropLostDespiteTheGracePeriod(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 4, GatewayCount: 1, PartitionCount: 16, GCGrace: time.Hour,
+		Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
+	})
+	cluster.WaitUntilRecoverable()
+	photos := cluster.CreateBucket("photos")
+	objects := photos.PutRandomObjects("photo-", 100, 100)
+	for key := range photos.PutRandomObjects("deleted-", 40, 100) {
+		require.NoError(t, photos.DeleteObject(t.Context(), key))
+	}
+	lostNodes := []string{"data-1", "data-2", "data-3"}
+	cluster.Kill(lostNodes...)
+	for _, name := range lostNodes {
+		cluster.Wipe(name)
+	}
+	cluster.Start(lostNodes...)
+	cluster.WaitForReadiness(lostNodes...)
+
+	// The command is repeated, because the recovery log may give up a lost blob of its own only afterwards.
+	harness.WaitUntil(t, func() error {
+		for line := range strings.Lines(cluster.TryRun("object", "drop-lost", "--force").Stdout) {
+			if _, key, isFound := strings.Cut(strings.TrimSpace(line), "\tphotos/"); isFound {
+				delete(objects, key)
+			}
+		}
+		if status := cluster.GetStatus(); status.Safety != statusapi.SafetySafe {
+			return fmt.Errorf("the status is %s: %+v", status.Safety, status.Advice)
+		}
+		return nil
+	})
+	require.Less(t, len(objects), 100)
+	photos.RequireObjects(objects)
 }
 
 // A report that cannot be written stands for an interruption before its lines are written.

@@ -21,7 +21,8 @@ func (s *simulation) requireConvergence() {
 		s.confirmLostLogNodes()
 		s.resumeCollection()
 		for _, check := range []func() error{
-			s.checkMembers, s.checkLogNodes, s.checkIndexCollected, s.checkSettled, s.checkDisks,
+			s.checkMembers, s.checkLogNodes, s.checkStripesRewritten, s.checkIndexCollected, s.checkSettled,
+			s.checkDisks,
 		} {
 			if err := check(); err != nil {
 				return err
@@ -130,7 +131,7 @@ func (s *simulation) checkDisks() error {
 		}
 		var flipped []model.BlobID
 		for _, id := range slices.SortedFunc(maps.Keys(node.disk.blobs), model.BlobID.Compare) {
-			if blob := s.oracle.blobs[id]; blob == nil || blob.state != blobLive ||
+			if blob := s.oracle.blobs[id]; blob == nil || blob.state != blobLive || blob.stripe != nil ||
 				placementMap.LocateBlob(id).FindOwner(record.ID) == nil {
 				return fmt.Errorf("%s keeps the orphan %s of partition %d",
 					node.name, id, placementMap.LocateBlob(id).ID)
@@ -144,7 +145,11 @@ func (s *simulation) checkDisks() error {
 			return fmt.Errorf("%s keeps a corrupt copy: %w", node.name, err)
 		}
 	}
-	if expected := s.oracle.getReplicaCount() * len(s.oracle.indexed); copyCount != expected {
+	expected := 0
+	for _, record := range s.oracle.indexed {
+		expected += placementMap.GetExpectedCopyCount(placementMap.LocateBlob(record.id))
+	}
+	if copyCount != expected {
 		return fmt.Errorf("the disks hold %d copies; expected %d", copyCount, expected)
 	}
 	return nil

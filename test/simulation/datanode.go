@@ -23,6 +23,7 @@ import (
 
 const (
 	dataDirectory = "data"
+	logDirectory  = "ssd"
 	scrubInterval = 4 * time.Second
 	fetchTimeout  = time.Second
 	// minStepDelay lets the clock advance while a loop always has work.
@@ -61,6 +62,8 @@ type dataProcess struct {
 	diskStalledUntil time.Duration
 	injector         faultInjector
 	tail             *logtail.Tail
+	// evacuationOptions is nil unless the tail is in the log directory.
+	evacuationOptions *logtail.Options
 	// tailRelease is that of the last heartbeat reply.
 	tailRelease *recoverylog.Position
 }
@@ -88,7 +91,7 @@ func (s *simulation) startDataNode(node *dataNode) {
 		Address: node.name, Host: node.name, Rack: node.rack, Weight: 100,
 	}
 	d.reconciler, err = reconcile.New(reconcile.Config{
-		Store: d.store, Index: d, Peers: d, Keys: d,
+		Store: d.store, Index: d, Peers: d, Keys: d, Encoder: d,
 		Clock: d.readMonotonicClock, Random: s.random, Logger: logger,
 	})
 	requireSuccess(err, "start the reconciler of "+node.name)
@@ -177,6 +180,7 @@ func (d *dataProcess) sendHeartbeats() {
 				d.tailRelease = reply.TailRelease
 			}
 		}
+		d.evacuateTail(err)
 		if err == nil && d.membership.HasAssignment() {
 			d.signalReconciler()
 			d.sleep(received.Interval)
@@ -283,6 +287,9 @@ func (d *dataProcess) FetchAll(
 		outcome.Fetch, outcome.Err = fetch, err
 		if err == nil {
 			d.countPath(pathBackfillFetch)
+			if fetch.Request.Blobs[0].ID.IsFragment() && fetch.Request.LostCopyCount > 0 {
+				d.countPath(pathFragmentDecoded)
+			}
 		}
 		d.isStoreChanged = true
 		deliver(outcome)

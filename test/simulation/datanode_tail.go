@@ -1,14 +1,18 @@
 package simulation
 
 import (
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"photostore/internal/base/fsync"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/data/datanode"
 	"photostore/internal/data/diskqueue"
 	"photostore/internal/data/logtail"
 )
@@ -21,11 +25,16 @@ const (
 
 // openTail opens the production tail file beside the blobs, so that every fault of the disk affects both.
 func (d *dataProcess) openTail(files vfs.FS) {
-	d.tail = logtail.Open(logtail.Options{
+	options := logtail.Options{
 		FS: files, Directory: dataDirectory, Disk: d.registration.Disk, MaxSizeBytes: d.maxTailBytes,
 		Logger: d.newLogger(d.host.name), DrawID: func() uint64 { return d.random.Uint64() | 1 },
-	})
-	requireSuccess(d.tail.GetStatus().Failure, "open the tail file of "+d.host.name)
+	}
+	if d.hasLogDirectories {
+		options = d.selectTailDirectory(options)
+	}
+	if d.tail = logtail.Open(options); d.evacuationOptions == nil || !d.node.disk.isSSDFailed {
+		requireSuccess(d.tail.GetStatus().Failure, "open the tail file of "+d.host.name)
+	}
 	d.oracle.observeTail(d)
 	d.repeatEvery(tailMaintenanceInterval, func() {
 		if d.tailRelease != nil && d.tail.GetStatus().HasFrames {
@@ -33,8 +42,49 @@ func (d *dataProcess) openTail(files vfs.FS) {
 			// A failure is that of an injected fault, and shows in the next report.
 			_, _ = d.tail.Release(*d.tailRelease), d.tail.Erase(func() error { return nil })
 		}
-		d.tail.Maintain()
+		if d.tail.Maintain(); d.hasLogDirectories {
+			d.oracle.observeTail(d)
+		}
 	})
+}
+
+// selectTailDirectory follows package datanode's openTailFile.
+func (d *dataProcess) selectTailDirectory(onDisk logtail.Options) logtail.Options {
+	disk := d.node.disk
+	requireSuccess(fsync.CreateDirectory(onDisk.FS, logDirectory), "create the log directory")
+	ssd := errorfs.Wrap(onDisk.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if disk.isSSDFailed && strings.HasPrefix(operation.Path, logDirectory) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	data := logtail.DataDirectory{FS: onDisk.FS, Path: dataDirectory}
+	if data.MoveBack(logDirectory, func(operation func(vfs.FS) error) error { return operation(ssd) }) != nil {
+		return onDisk
+	}
+	minSequence, err := data.ReadMinSequence()
+	requireSuccess(err, "read the marker on the data disk")
+	options := onDisk
+	options.FS, options.Directory, options.MinSequence, d.evacuationOptions = ssd, logDirectory, minSequence, &onDisk
+	return options
+}
+
+// evacuateTail follows a heartbeat. After an error, the next one repeats it.
+func (d *dataProcess) evacuateTail(heartbeatErr error) {
+	status := d.tail.GetStatus()
+	if d.evacuationOptions == nil || datanode.FindEvacuationCause(status) == nil ||
+		!datanode.PermitsEvacuation(status, heartbeatErr) {
+		return
+	}
+	if status.ID == 0 {
+		d.node.disk.tail = 0 // The node gives up an ID that it cannot read.
+	}
+	if next, err := d.tail.Evacuate(*d.evacuationOptions); err == nil {
+		d.writeTrace("%s has evacuated its tail file", d.host.name)
+		_ = d.tail.Close() // It only releases the files.
+		d.tail, d.evacuationOptions = next, nil
+		d.oracle.observeTail(d)
+	}
 }
 
 func (d *dataProcess) describeTail() *statusapi.Tail {

@@ -35,6 +35,8 @@ func ListDisasters() []Scenario {
 		{"forgotten-term", (*simulation).runForgottenTerm},
 		{"sole-voter-rollback", (*simulation).runSoleVoterRollback},
 		{"majority-rollback", (*simulation).runMajorityRollback},
+		{"failed-ssds", (*simulation).runFailedSSDs},
+		{"faults-with-ssds", (*simulation).runFaultsWithSSDs},
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
@@ -151,7 +152,7 @@ func (s *simulation) checkProtectedBlobsAreReadable() (err error) {
 	for _, id := range slices.SortedFunc(maps.Keys(s.oracle.protectedBlobs), model.BlobID.Compare) {
 		object.Blobs = append(object.Blobs, model.BlobRef{ID: id, Size: uint32(len(s.oracle.contents[id]))})
 	}
-	s.operator.placementMap = s.waitForLeader().index.GetMap()
+	s.operator.cachedMap = &metaclient.CachedMap{Map: s.waitForLeader().index.GetMap()}
 	s.runOperatorTask(func() error {
 		err = s.operator.readObject(object)
 		return nil

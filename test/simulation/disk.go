@@ -34,6 +34,8 @@ type dataDisk struct {
 	wasRolledBack bool
 	// tail identifies the tail file, once a process has opened it.
 	tail recoverylog.TailID
+	// isSSDFailed fails every request to logDirectory.
+	isSSDFailed bool
 }
 
 func newDataDisk() *dataDisk {

@@ -260,7 +260,8 @@ func (s *simulation) changeMembers() {
 }
 
 func (s *simulation) failNextSync() {
-	if d := s.drawDataNode().running; d != nil {
+	// On an SSD it makes the tail give up its frames, which only failSSD keeps within the bounds of a restore.
+	if d := s.drawDataNode().running; d != nil && (!s.hasLogDirectories || !s.losesGroup) {
 		s.recordFault("fail the next fsync of %s", d.host.name)
 		d.injector.isNextSyncFailing = true
 	}
@@ -341,7 +342,8 @@ func (s *simulation) joinDataNode() {
 
 // reserveSpareNode reports whether N nodes remain if one more leaves, and counts it as gone.
 func (s *simulation) reserveSpareNode() bool {
-	if len(s.dataNodes)-s.leavingNodeCount <= s.replicaCount+s.spareReplicaCount {
+	if len(s.dataNodes)-s.leavingNodeCount <= s.replicaCount+s.spareReplicaCount ||
+		(s.hasStripes && s.leavingNodeCount > 0) { // The code leaves room for the loss of one node.
 		return false
 	}
 	s.leavingNodeCount++

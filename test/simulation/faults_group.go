@@ -167,7 +167,7 @@ func (s *simulation) reserveTailLoss(destroyed *dataNode) bool {
 	}
 	survives := func(node recoverylog.Node) bool {
 		return node.Address != destroyed.name && !s.oracle.isLost(node) &&
-			s.findDataNode(node.Address).disk.tail == node.Tail
+			s.findDataNode(node.Address).disk.tail == node.Tail && !s.findDataNode(node.Address).disk.isSSDFailed
 	}
 	for _, header := range s.oracle.lastHeaders {
 		isCovered := header.Last.Index <= s.oracle.storedHeader.NewestSegment.Last.Index
@@ -220,7 +220,9 @@ func (s *simulation) confirmLostLogNodes() {
 		return
 	}
 	survives := func(node recoverylog.Node) bool {
-		return !s.oracle.isLost(node) && !s.findDataNode(node.Address).disk.wasRolledBack
+		holder := s.findDataNode(node.Address)
+		isUnreadable := holder.running != nil && holder.running.tail.GetStatus().ID == 0
+		return !s.oracle.isLost(node) && !holder.disk.wasRolledBack && !isUnreadable
 	}
 	for _, node := range s.metaNodes {
 		m := node.running

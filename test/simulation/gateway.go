@@ -10,7 +10,6 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/ring"
 	"photostore/internal/gateway/dataclient"
 )
 
@@ -28,18 +27,16 @@ const (
 // it knows to be incomplete or old, which the index must refuse.
 type gateway struct {
 	*metaClient
-	selector         *dataclient.NodeSelector
-	placementMap     *ring.Map
-	placementLineage model.Lineage
-	// isMapUnstored is wire.ReadResponse.IsUnstored of placementMap.
-	isMapUnstored bool
-	bucket        model.BucketID
+	selector  *dataclient.NodeSelector
+	cachedMap *metaclient.CachedMap
+	bucket    model.BucketID
 }
 
 func newGateway(owner *process) *gateway {
 	random := dataclient.Randomness{DrawIndex: owner.random.IntN, FillBytes: owner.drawBytes}
 	return &gateway{
 		metaClient: newMetaClient(owner), selector: dataclient.NewNodeSelector(random, func(string) {}, nil),
+		cachedMap: &metaclient.CachedMap{},
 	}
 }
 

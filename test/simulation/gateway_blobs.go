@@ -7,7 +7,6 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/ring"
 	"photostore/internal/data/blobstore"
 	"photostore/internal/gateway/dataclient"
 )
@@ -17,27 +16,21 @@ const minBlobBytes, maxBlobBytes = 16, 200
 
 // refreshMap replaces the gateway's map by a current one.
 func (g *gateway) refreshMap() error {
-	base, baseLineage, epoch := g.placementMap, g.placementLineage, model.Epoch(0)
-	if base != nil && baseLineage == g.GetState().Lineage && !g.isMapUnstored {
-		epoch = base.GetEpoch()
+	for cached := g.cachedMap; ; {
+		response, err := g.readIndex([]indexquery.Query{cached.BuildQuery()})
+		if err != nil {
+			return err
+		}
+		if response.IsUnstored {
+			g.countPath(pathUnstoredMap)
+		}
+		cached, err = cached.ApplyResponse(response.ReadResponse)
+		requireSuccess(err, "update the map")
+		if cached.Map != nil {
+			g.cachedMap = cached
+			return nil
+		}
 	}
-	response, err := g.readIndex([]indexquery.Query{{MapSince: &epoch}})
-	if err != nil {
-		return err
-	}
-	if response.IsUnstored {
-		g.countPath(pathUnstoredMap)
-	}
-	switch delta, state := response.Results[0].Map, response.State; {
-	case epoch == 0:
-		g.placementMap, err = ring.LoadMap(delta)
-		g.placementLineage, g.isMapUnstored = state.Lineage, response.IsUnstored
-	case state.Lineage == baseLineage && state.Epoch > epoch:
-		g.placementMap, err = base.ApplyDelta(delta)
-		g.isMapUnstored = response.IsUnstored
-	}
-	requireSuccess(err, "update the map")
-	return nil
 }
 
 // blobWrite runs the production write plan, as dataclient.Client.WriteBlob does.
@@ -54,6 +47,9 @@ type blobWrite struct {
 
 // writeBlob stores random bytes.
 func (g *gateway) writeBlob(key string) (model.BlobRef, *indexcmd.PlacementProof, error) {
+	if g.hasStripes && g.drawChance(0.7) {
+		return g.storeBytes(bucketName, key, g.drawLargeBlob())
+	}
 	data := make([]byte, minBlobBytes+g.random.IntN(maxBlobBytes-minBlobBytes))
 	g.drawBytes(data)
 	return g.storeBytes(bucketName, key, data)
@@ -68,7 +64,7 @@ func (g *gateway) storeBytes(bucketName, key string, data []byte) (model.BlobRef
 		plan: g.selector.PlanWrite(g.now, blob), wake: func(struct{}) {},
 	}
 	for {
-		step := w.plan.Advance(g.now, g.placementMap, g.GetState().Generation)
+		step := w.plan.Advance(g.now, g.cachedMap.Map, g.GetState().Generation)
 		isRepeated := len(step.Calls) > 0 && w.first.Ref.Size != 0
 		for _, call := range step.Calls {
 			w.sendCall(call)
@@ -105,7 +101,7 @@ func (w *blobWrite) sendCall(call dataclient.WriteCall) {
 	blob := blobstore.Blob{Ref: call.GetBlob(), Bucket: w.bucketName, Key: w.key, Data: w.data}
 	if w.first.Ref.Size == 0 {
 		w.first = dataclient.StoredBlob{
-			Ref: blob.Ref, Placement: indexcmd.PlacementProof{Epoch: w.placementMap.GetEpoch()},
+			Ref: blob.Ref, Placement: indexcmd.PlacementProof{Epoch: w.cachedMap.Map.GetEpoch()},
 		}
 	}
 	w.oracle.contents[blob.Ref.ID] = w.data
@@ -123,8 +119,14 @@ func (w *blobWrite) sendCall(call dataclient.WriteCall) {
 }
 
 func (g *gateway) readObject(object *model.Object) (err error) {
-	placementMap := g.placementMap
-	for _, blob := range object.Blobs {
+	placementMap := g.cachedMap.Map
+	for _, member := range object.Blobs {
+		var blob model.BlobRef
+		if blob, err = g.locateContent(member); err != nil {
+			return err
+		} else if blob != member {
+			placementMap = g.cachedMap.Map
+		}
 		holders, _ := placementMap.AppendReadOrder(nil, placementMap.LocateBlob(blob.ID))
 		var data []byte
 		err = model.Errorf(model.CodeUnavailable, "the partition has no holder")
@@ -137,8 +139,8 @@ func (g *gateway) readObject(object *model.Object) (err error) {
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(data, g.oracle.contents[blob.ID]) {
-			reportViolation("P3: a read of blob %s returned other bytes than were written", blob.ID)
+		if !bytes.Equal(data, g.oracle.contents[member.ID]) {
+			reportViolation("P3: a read of blob %s returned other bytes than were written", member.ID)
 		}
 	}
 	return nil

@@ -23,8 +23,9 @@ func (g *gateway) resolveKey(key string) (*model.Object, error) {
 		return nil, err
 	}
 	state := g.GetState()
-	isUnusable := g.placementMap == nil || g.placementLineage != state.Lineage
-	if isUnusable || ((state.Epoch > g.placementMap.GetEpoch() || g.isMapUnstored) && !g.drawChance(g.oldMapRate)) {
+	cached := g.cachedMap
+	isUnusable := cached.Map == nil || cached.Lineage != state.Lineage
+	if isUnusable || ((state.Epoch > cached.Map.GetEpoch() || !cached.IsStored()) && !g.drawChance(g.oldMapRate)) {
 		err = g.refreshMap()
 	}
 	return object, err

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/commit"
 	"photostore/internal/meta/controller"
 	"photostore/internal/meta/index"
 	"photostore/internal/meta/metanode"
@@ -49,6 +51,9 @@ func (m *metaProcess) followLeadership(isLeader bool, term uint64) {
 		current.controller = controller.New()
 		m.startTask(func() { m.runMaintenance(current) })
 		m.startTask(func() { m.runLogKeeper(current) })
+		if m.hasStripes {
+			m.startTask(func() { m.runCoding(current) })
+		}
 		m.runController(current)
 	})
 }
@@ -57,7 +62,7 @@ func (m *metaProcess) getView() controller.View {
 	return controller.View{
 		State: m.commits.DescribeState(m.index.GetState()), Map: m.index.GetMap(), Settings: m.index.GetSettings(),
 		ReadUsage: m.readUsage, ReadGroupUsage: m.index.ListGroupDigests,
-		Log: metanode.BuildLogView(m.index, m.commits),
+		ReadCodingQueue: m.readCodingQueue, Log: metanode.BuildLogView(m.index, m.commits),
 	}
 }
 
@@ -116,7 +121,13 @@ func (m *metaProcess) handleHeartbeat(request *wire.HeartbeatRequest, respond fu
 	// A data node that finds no leader brings its witness to the members with its next read.
 	m.core.ObserveWitness(request.Witness)
 	err := m.commits.ObserveHeartbeat(request)
-	if err == nil && m.getController() == nil {
+	if tail := request.Report.Tail; err == nil && m.getController() == nil && tail != nil && tail.Error != "" &&
+		m.hasLogDirectories {
+		m.commits.AwaitStored(0, commit.WaitTimeout, func(err error) {
+			respond(nil, cmp.Or[error](err, model.Errorf(model.CodeNotLeader, "%s has no controller", m.host.name)))
+		})
+		return
+	} else if err == nil && m.getController() == nil {
 		err = model.Errorf(model.CodeNotLeader, "%s is not the leader", m.host.name)
 	}
 	var reply *wire.HeartbeatReply

@@ -126,7 +126,7 @@ func (s *simulation) startMetaNode(node *metaNode) {
 	var err error
 	m.index, err = index.Open(index.Config{
 		Directory: "index", FS: node.disk, CacheBytes: indexCacheBytes, Logger: logger,
-		Tuning: index.Tuning{KeyFilterStep: s.keyFilterStep},
+		Tuning: index.Tuning{RecentKeyCount: s.recentKeyCount},
 	})
 	requireSuccess(err, "open the index of "+node.name)
 	m.storage, err = replica.OpenStorage(node.disk, "raft", observedIndex{m.index, m}, logger)
@@ -248,10 +248,22 @@ func (m *metaProcess) executeAppends() {
 	m.core.CompleteAppend(tasks)
 }
 
+// executeApplies starts each waiting task before it finishes the first, as the pipeline of a busy member does.
 func (m *metaProcess) executeApplies() {
-	tasks := m.applies
+	var startedApplies []*replica.StartedApply
+	for tasks := range slices.Chunk(m.applies, (len(m.applies)+1)/2) {
+		started, err := m.storage.StartApply(tasks)
+		requireSuccess(err, "start to apply the log of "+m.host.name)
+		startedApplies = append(startedApplies, started)
+	}
 	m.applies = nil
-	result, err := m.storage.Apply(tasks)
+	for _, started := range startedApplies {
+		m.finishApply(started)
+	}
+}
+
+func (m *metaProcess) finishApply(started *replica.StartedApply) {
+	result, err := m.storage.FinishApply(started)
 	requireSuccess(err, "apply the log of "+m.host.name)
 	for _, task := range result.Checksums {
 		value, err := task.Compute(context.Background())

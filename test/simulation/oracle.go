@@ -48,8 +48,10 @@ type oracle struct {
 
 	contents map[model.BlobID][]byte
 	blobs    map[model.BlobID]*blobRecord
-	// indexed lists the blobs that have entered the index and were not purged, oldest first.
-	indexed []*blobRecord
+	// indexed lists the blobs that have entered the index and were not purged, oldest first. Those that have entered a
+	// stripe are in coded instead, and indexed has their fragments.
+	indexed, coded []*blobRecord
+	stripes        []*stripeRecord
 	// recoveryBlobs lists every blob that a segment or checkpoint has had.
 	recoveryBlobs []*blobRecord
 	disks         map[model.DiskID]*dataDisk
@@ -209,6 +211,8 @@ func (o *oracle) observeCommand(command *indexcmd.Command, result indexcmd.Comma
 		o.putPart(command.PutPart)
 	case command.CompleteUpload != nil:
 		o.addVersion(request, o.completeUpload(command.CompleteUpload), result.Version)
+	case command.AddStripe != nil:
+		o.addStripe(command.AddStripe)
 	case command.StageBlob != nil:
 		o.stageBlob(command.StageBlob.Blob.ID, command.StageBlob.Upload.ID, command.StageBlob.Placement)
 	case command.Maintenance != nil && command.Maintenance.PurgeBlobs:

@@ -31,6 +31,9 @@ type blobRecord struct {
 	releasedIn model.Generation
 	// owner is nil unless the blob belongs to the recovery log.
 	owner *indexcmd.AddRecoveryBlob
+	// stripe is the last one that the blob has entered, and codedAt the log index at which it entered the first.
+	stripe  *stripeRecord
+	codedAt model.LogIndex
 }
 
 // stageBlob checks a blob that the index has just accepted.
@@ -120,20 +123,20 @@ func (o *oracle) doomBlobs(blobs []model.BlobRef) {
 // observePurge finds the blobs that have left the index, and checks that their grace period is over.
 func (o *oracle) observePurge() {
 	var queries []indexquery.Query
-	for partition := range o.reference.GetMap().Partitions() {
+	for partition := range o.reference.GetMap().PartitionsAndSlots() {
 		queries = append(queries, indexquery.Query{
 			Partition: &indexquery.PartitionQuery{Partition: partition.ID, Limit: len(o.indexed) + 1},
 		})
 	}
 	results, state, err := o.reference.Read(queries)
 	requireSuccess(err, "list the blobs of the reference")
-	listed := blobSet{}
+	listed := o.listCodedBlobs()
 	for _, result := range results {
 		for _, blob := range result.Partition.Blobs {
 			listed[blob.ID] = true
 		}
 	}
-	o.indexed = slices.DeleteFunc(o.indexed, func(record *blobRecord) bool {
+	isPurged := func(record *blobRecord) bool {
 		if listed[record.id] {
 			return false
 		}
@@ -141,9 +144,12 @@ func (o *oracle) observePurge() {
 			reportViolation("I5: blob %s was purged in generation %d, while live or within its grace period",
 				record.id, state.Generation)
 		}
-		record.state = blobPurged
+		if record.state = blobPurged; record.stripe != nil {
+			o.leaveStripe(record)
+		}
 		return true
-	})
+	}
+	o.coded, o.indexed = slices.DeleteFunc(o.coded, isPurged), slices.DeleteFunc(o.indexed, isPurged)
 }
 
 func (o *oracle) checkCopies() {
@@ -154,7 +160,7 @@ func (o *oracle) checkCopies() {
 }
 
 // checkBlobCopies requires N copies among the holders, counting those that a fault has destroyed
-// (P1, P5), and a copy on each running owner that has confirmed (I3).
+// (P1, P5), and a copy on each running owner that has confirmed (I3). Only the latter applies to a fragment.
 func (o *oracle) checkBlobCopies(placementMap *ring.Map, id model.BlobID) {
 	partition, copyCount := placementMap.LocateBlob(id), 0
 	for _, holder := range partition.ListHolders() {
@@ -174,7 +180,7 @@ func (o *oracle) checkBlobCopies(placementMap *ring.Map, id model.BlobID) {
 				node.Name, partition.ID, id)
 		}
 	}
-	if copyCount < o.getReplicaCount() && !o.hasLostReplicas {
+	if copyCount < o.getReplicaCount() && !o.hasLostReplicas && !id.IsFragment() {
 		reportViolation("P5: the holders of partition %d have %d copies of blob %s; expected %d",
 			partition.ID, copyCount, id, o.getReplicaCount())
 	}
@@ -232,12 +238,18 @@ func (o *oracle) observeStore(d *dataProcess) {
 			o.countPath(pathOrphanDeleted)
 		case record.state == blobPurged:
 			o.countPath(pathPurgedDeleted)
+		case record.stripe != nil && record.codedAt <= d.viewIndex:
+			o.countPath(pathCodedReplicaDeleted)
 		case node != nil && view.placementMap.LocateBlob(id).IsHolder(node.ID):
 			reportViolation("I5: %s deleted the indexed blob %s of a partition that it holds", d.host.name, id)
+		case record.stripe != nil: // The partition has no copy of it any more.
 		default:
 			o.countPath(pathMovedDeleted)
 			// The node may have become an owner again since its view, so the remaining copies count.
 			o.checkBlobCopies(o.reference.GetMap(), id)
 		}
+	}
+	if slices.ContainsFunc(deleted, model.BlobID.IsFragment) {
+		o.checkAllStripeCopies()
 	}
 }

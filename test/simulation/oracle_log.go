@@ -36,6 +36,8 @@ type logTree struct {
 	gapEnd uint64
 	// tails holds the last tail file that each data node has opened.
 	tails map[string]recoverylog.TailID
+	// syncedPositions holds the end of the last frame that each tail file has synced.
+	syncedPositions map[recoverylog.TailID]recoverylog.Position
 }
 
 type logEntry struct {
@@ -57,7 +59,7 @@ func newLogTree() logTree {
 	root := &logEntry{isFinal: true}
 	return logTree{
 		entries: map[model.EntryID]*logEntry{{}: root}, final: root, stored: root,
-		tails: map[string]recoverylog.TailID{},
+		tails: map[string]recoverylog.TailID{}, syncedPositions: map[recoverylog.TailID]recoverylog.Position{},
 	}
 }
 
@@ -146,9 +148,17 @@ func (o *oracle) finalizeEntry(last *logEntry, event string) {
 }
 
 func (o *oracle) observeTail(d *dataProcess) {
-	id := d.tail.GetStatus().ID
-	if known := d.node.disk.tail; known != 0 && known != id && !d.node.disk.isRolledBack {
+	id, disk := d.tail.GetStatus().ID, d.node.disk
+	if id == 0 {
+		return
+	}
+	if disk.tail != 0 && disk.tail != id && !disk.isRolledBack {
 		reportViolation("P1: %s has lost its tail file in a crash", d.host.name)
+	}
+	state, err := d.tail.Seal(&wire.SealTailRequest{})
+	if synced := o.syncedPositions[id]; err == nil && !disk.wasRolledBack && synced != (recoverylog.Position{}) &&
+		(state.Newest == nil || state.Newest.GetPosition().Compare(synced) < 0) {
+		reportViolation("I8: %s answers under its tail ID without the frame %+v", d.host.name, synced)
 	}
 	d.node.disk.tail, o.tails[d.host.name] = id, id
 }
@@ -165,6 +175,7 @@ func (o *oracle) observeAppend(header *recoverylog.FrameHeader, state *wire.Tail
 	if o.isHistoryAbandoned {
 		return
 	}
+	o.syncedPositions[state.Tail] = header.GetPosition()
 	if state.UncoveredShare >= 1 {
 		o.countPath(pathTailOverwritten)
 	}

@@ -74,6 +74,9 @@ func (o *oracle) checkStatus(leader *metaProcess) {
 	o.countPath(pathSafeStatus)
 	kind := status.Spread.FailureDomain
 	for _, id := range leader.listLiveBlobs() {
+		if o.hasStripes && o.checkSafeStripe(leader, id) {
+			continue
+		}
 		var holders []string
 		domains := map[string]bool{}
 		for node := range leader.index.GetMap().Nodes() {

@@ -30,8 +30,6 @@ const (
 	pathUploadExpired
 	pathSnapshotInstalled
 	pathPrefetch
-	pathKeyFilterLoaded
-	pathKeyFilterRebuilt
 	pathMemberInterrupted
 	pathMemberReplaced
 	pathRollbackDetected
@@ -91,6 +89,16 @@ const (
 	pathSegmentReplayed
 	pathEntryTakenBack
 	pathFormerGroupReturned
+	// The remaining paths need stripes.
+	pathStripeRewritten
+	pathStripeOvertaken
+	pathStripeWithoutAck
+	pathCodedReplicaDeleted
+	pathCodedRead
+	pathCodeChanged
+	pathSlotMoved
+	pathFragmentDecoded
+	pathSafeStripe
 	pathCount
 )
 
@@ -107,8 +115,6 @@ var pathDescriptions = [pathCount]struct{ name, logMessage string }{
 	pathUploadExpired:              {name: "upload expired"},
 	pathSnapshotInstalled:          {"snapshot installed", "installed a snapshot"},
 	pathPrefetch:                   {name: "rows prefetched"},
-	pathKeyFilterLoaded:            {"stored key filter loaded", "loaded the stored key filter"},
-	pathKeyFilterRebuilt:           {"full key filter rebuilt", "rebuilding the key filter"},
 	pathMemberInterrupted:          {name: "power loss inside a snapshot install or a truncation"},
 	pathMemberReplaced:             {"member rejoined as a learner", "returned without its Raft state"},
 	pathRollbackDetected:           {"rollback of a member detected", "has lost acknowledged log entries"},
@@ -168,17 +174,39 @@ var pathDescriptions = [pathCount]struct{ name, logMessage string }{
 	pathSegmentReplayed:            {name: "segment replayed by a restore"},
 	pathEntryTakenBack:             {name: "applied entry taken back by a restore"},
 	pathFormerGroupReturned:        {name: "replaced group started again"},
+
+	pathStripeRewritten:     {name: "blob moved to another stripe"},
+	pathStripeOvertaken:     {name: "stripe refused because a member has left the queue"},
+	pathStripeWithoutAck:    {name: "stripe refused for a missing acknowledgement"},
+	pathCodedReplicaDeleted: {name: "replica of a coded blob deleted"},
+	pathCodedRead:           {name: "coded blob read"},
+	pathCodeChanged:         {name: "stripe of another code"},
+	pathSlotMoved:           {name: "slot moved"},
+	pathFragmentDecoded:     {name: "fragment fetched for a repair"},
+	pathSafeStripe:          {name: "stripe checked under the status SAFE"},
 }
+
+// NeedsStripes reports whether only RunStripes reaches the path.
+func (p Path) NeedsStripes() bool { return p >= pathStripeRewritten }
 
 func (p Path) String() string { return pathDescriptions[p].name }
 
 // IsScripted reports whether a schedule of ListSchedules requires the path, which random faults reach too seldom.
-func (p Path) IsScripted() bool { return p == pathLateWrite }
+func (p Path) IsScripted() bool {
+	switch p {
+	case pathLateWrite, pathFencedByLog, pathFrameRefused, pathEpochOvertaken, pathRetirementCanceled:
+		return true
+	default:
+		return false
+	}
+}
 
 func (s *simulation) countPath(path Path) { s.result.PathCounts[path]++ }
 
 func (o *oracle) countRejection(command *indexcmd.Command, failure *model.Error) {
 	switch isBlob := command.PutObject != nil || command.StageBlob != nil; {
+	case command.AddStripe != nil:
+		o.countStripeRejection(failure)
 	case failure.Message == indexcmd.ErrSuperseded.Message:
 		o.countPath(pathAttemptSuperseded)
 	case failure.Code == model.CodeConflict:
@@ -206,6 +234,9 @@ func (o *oracle) countMapPaths(previous, next *ring.Map) {
 	for partition := range next.PartitionsChangedSince(previous.GetEpoch()) {
 		if len(partition.FormerOwners) == 0 && len(previous.GetPartition(partition.ID).FormerOwners) > 0 {
 			o.countPath(pathFormerOwnerReleased)
+		}
+		if partition.ID.IsSlot() {
+			o.countSlotPaths(previous, partition)
 		}
 		for _, owner := range partition.Owners {
 			if owner.SubstituteFor != 0 && owner.Since == next.GetEpoch() {

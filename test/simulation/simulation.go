@@ -61,13 +61,17 @@ type parameters struct {
 	settings         model.Settings
 	retainedLogBytes uint64
 	maxRequestGap    time.Duration
-	// keyFilterStep is index.Tuning.KeyFilterStep.
-	keyFilterStep int
-	isPrefetching bool
+	// recentKeyCount is index.Tuning.RecentKeyCount.
+	recentKeyCount int
+	isPrefetching  bool
+	// hasStripes makes some blobs large enough for erasure coding, and queues them.
+	hasStripes bool
 	// losesGroup selects the faults that destroy any number of metadata disks.
 	losesGroup      bool
 	segmentInterval time.Duration
 	maxTailBytes    int64
+	// hasLogDirectories puts each tail file on an SSD, which can fail by itself.
+	hasLogDirectories bool
 }
 
 // faultRates are probabilities for each request.
@@ -153,11 +157,17 @@ func (s *simulation) runRandomFaults() {
 	s.startAudits()
 	s.startLoad()
 	s.startFaults(s.listFaults())
+	for count := 0; s.hasLogDirectories && count < len(s.dataNodes); count++ {
+		s.scheduleEvent(s.drawDuration(0, faultPeriod), nil, s.failSSD)
+	}
 	if s.losesGroup {
 		s.startGroupFaults()
 	}
 	if s.spareReplicaCount > 0 {
 		s.startReplicaChanges()
+	}
+	if s.hasStripes {
+		s.startTransitions()
 	}
 	s.drawRequestFaults()
 	s.runUntil(s.faultsEndAt)
@@ -192,7 +202,7 @@ func (s *simulation) drawParameters(seed uint64) {
 		maxTailBytes:     logtail.MaxSizeBytes,
 	}
 	// These change no result. They take no draw, so that a seed keeps its schedule.
-	s.keyFilterStep, s.isPrefetching = 1+int(seed%5), seed%3 != 0
+	s.recentKeyCount, s.isPrefetching = 1+int(seed%5), seed%3 != 0
 	s.dataNodeCount, s.settings.UploadExpiry = s.replicaCount+s.random.IntN(4), 2*s.settings.GCGrace
 }
 

@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -88,8 +87,8 @@ func TestSeeds(t *testing.T) {
 		total.FaultCount, total.MutationCount, total.ReadCount)
 	for path, count := range total.PathCounts {
 		t.Logf("%v: %d", simulation.Path(path), count)
-		assert.True(t, count > 0 || *seedCount < quickSeedCount || simulation.Path(path).IsScripted(),
-			"no seed reached the path %q", simulation.Path(path))
+		assert.True(t, count > 0 || *seedCount < quickSeedCount || simulation.Path(path).IsScripted() ||
+			simulation.Path(path).NeedsStripes(), "no seed reached the path %q", simulation.Path(path))
 	}
 }
 
@@ -128,13 +127,6 @@ func TestSeedGivesSameTrace(t *testing.T) {
 		// TestSeeds reports the violations.
 		first, _ := simulation.Run(seed, nil)
 		second, _ := simulation.Run(seed, nil)
-		// Pebble syncs its log when a memtable is full, which depends on the random heights of its skip list.
-		// So the stored key filter that survives a power loss can differ.
-		for path := range first.PathCounts {
-			if strings.Contains(simulation.Path(path).String(), "key filter") {
-				second.PathCounts[path] = first.PathCounts[path]
-			}
-		}
 		assert.Equal(t, first, second, "seed %d", seed)
 		other, isRepeated := seedsByTraceHash.LoadOrStore(first.TraceHash, seed)
 		assert.False(t, isRepeated, "seeds %d and %v have the same trace", seed, other)

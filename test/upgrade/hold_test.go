@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -49,6 +50,12 @@ func TestHeldUpgradeCanBeRevertedAndThenFinalized(t *testing.T) {
 
 	upgradeWithHold()
 	require.Contains(t, cluster.Run("status"), "photostore upgrade finalize")
+	for _, err := range tryAccessFeatures(t, cluster, stored.buckets[0]) {
+		require.ErrorContains(t, err, "upgrade")
+	}
+	requireNoLockOrQuota(t, cluster, stored.buckets[0])
+	addDestination := []string{"notify", "add", "unused", "--webhook", "http://" + cluster.GetNode("gateway-1").Address}
+	require.Contains(t, cluster.TryRun(addDestination...).Stderr, "finish the upgrade first")
 	cluster.Dev.Executable = getOldBinary(t)
 	cluster.SetArguments(hold.Name)
 	restartNodes(cluster, names...)
@@ -60,6 +67,8 @@ func TestHeldUpgradeCanBeRevertedAndThenFinalized(t *testing.T) {
 	upgradeWithHold()
 	cluster.Run("upgrade", "finalize")
 	require.Equal(t, model.NewestFormat, readFormat(t, cluster))
+	require.NoError(t, errors.Join(tryAccessFeatures(t, cluster, stored.buckets[0])...))
+	cluster.Run(addDestination...)
 	load.WaitForRequests(100)
 	load.StopAndVerify()
 	stored.requireVersions()

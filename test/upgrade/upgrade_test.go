@@ -66,13 +66,16 @@ func TestRollingUpgradeKeepsEveryAnswerRight(t *testing.T) {
 
 // startOldCluster returns a cluster that the previous release created and runs. Later starts use the current binary.
 // The test becomes parallel.
-func startOldCluster(t *testing.T) *harness.Cluster {
+func startOldCluster(t *testing.T) *harness.Cluster { return startOldClusterOfSize(t, 4, 0) }
+
+func startOldClusterOfSize(t *testing.T, dataNodeCount, rackCount int) *harness.Cluster {
 	oldBinary := getOldBinary(t)
 	t.Parallel()
 	currentBinary := harness.GetBinary(t)
 	harness.ReserveProcessors(t)
 	cluster := harness.CreateCluster(t, harness.Options{
-		DataNodeCount: 4, Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
+		DataNodeCount: dataNodeCount, RackCount: rackCount,
+		Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
 	})
 	cluster.Dev.Executable = oldBinary
 	cluster.Start(cluster.ListNames(harness.RoleMeta)...)
@@ -153,7 +156,7 @@ func requireOldReleaseStopsAtUpgrade(t *testing.T, cluster *harness.Cluster, dis
 	cluster.Dev.Executable = currentBinary
 }
 
-// startUpgradedNode follows the rolling upgrade of docs/deploy.md.
+// startUpgradedNode follows the rolling upgrade of docs/upgrade.md.
 func startUpgradedNode(cluster *harness.Cluster, name string) {
 	cluster.Start(name)
 	cluster.WaitForReadiness(name)

@@ -3,7 +3,9 @@
 package codec
 
 import (
+	"bytes"
 	"fmt"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -11,16 +13,31 @@ import (
 // maxElementCount bounds decoded arrays and maps. The frame size bounds their bytes.
 const maxElementCount = 1 << 24
 
+// maxNestedLevels is the library's default.
+const maxNestedLevels = 32
+
+// maxScratchSize bounds a buffer that is kept for the next encoding.
+const maxScratchSize = 1 << 20
+
+var scratchPool = sync.Pool{New: func() any { return new([]byte) }}
+
 // Go strings are encoded as byte strings, because object keys and header values need not be UTF-8.
 var (
 	encoder = requireMode(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, String: cbor.StringToByteString}.EncMode())
-	decoder = requireMode(cbor.DecOptions{
+	decoder = newDecoder(maxNestedLevels)
+	// partDecoder takes the parts of a value that have no layout.
+	partDecoder = newDecoder(maxNestedLevels - maxLayoutDepth)
+)
+
+func newDecoder(nestedLevelCount int) cbor.DecMode {
+	return requireMode(cbor.DecOptions{
+		MaxNestedLevels:     nestedLevelCount,
 		MaxArrayElements:    maxElementCount,
 		MaxMapPairs:         maxElementCount,
 		ByteStringToString:  cbor.ByteStringToStringAllowed,
 		FieldNameByteString: cbor.FieldNameByteStringAllowed,
 	}.DecMode())
-)
+}
 
 func requireMode[Mode any](mode Mode, err error) Mode {
 	if err != nil {
@@ -30,7 +47,42 @@ func requireMode[Mode any](mode Mode, err error) Mode {
 }
 
 // Marshal returns the encoding of value. It panics for a type that CBOR cannot represent.
-func Marshal(value any) []byte {
+func Marshal(value any) (encoded []byte) {
+	if !useLayoutEncoding(value, func(data []byte) { encoded = bytes.Clone(data) }) {
+		return marshalWithLibrary(value)
+	}
+	return encoded
+}
+
+// AppendEncoding appends the result of Marshal to data. A caller that knows the size of a large value saves its copies.
+func AppendEncoding(data []byte, value any) []byte {
+	if extended, isEncoded := appendWithLayout(data, value); isEncoded {
+		return extended
+	}
+	return append(data, marshalWithLibrary(value)...)
+}
+
+// UseEncoding is Marshal without an allocation for the result. use must not retain data.
+func UseEncoding(value any, use func(data []byte)) {
+	if !useLayoutEncoding(value, use) {
+		use(marshalWithLibrary(value))
+	}
+}
+
+func useLayoutEncoding(value any, use func(data []byte)) (isEncoded bool) {
+	scratch := scratchPool.Get().(*[]byte)
+	data, isEncoded := appendWithLayout((*scratch)[:0], value)
+	if isEncoded {
+		use(data)
+	}
+	if cap(data) <= maxScratchSize {
+		*scratch = data
+	}
+	scratchPool.Put(scratch)
+	return isEncoded
+}
+
+func marshalWithLibrary(value any) []byte {
 	data, err := encoder.Marshal(value)
 	if err != nil {
 		panic(fmt.Errorf("encode %T: %w", value, err))
@@ -38,23 +90,11 @@ func Marshal(value any) []byte {
 	return data
 }
 
-// UseEncoding is Marshal without an allocation for the result. use must not retain data.
-func UseEncoding(value any, use func(data []byte)) {
-	if err := encoder.NewEncoder(writerFunc(use)).Encode(value); err != nil {
-		panic(fmt.Errorf("encode %T: %w", value, err))
-	}
-}
-
-// writerFunc gets a whole value from a cbor.Encoder, in the library's pooled buffer.
-type writerFunc func(data []byte)
-
-func (use writerFunc) Write(data []byte) (int, error) {
-	use(data)
-	return len(data), nil
-}
-
 // Unmarshal decodes data into value, which keeps no reference to data.
 func Unmarshal(data []byte, value any) error {
+	if decodeWithLayout(data, value) {
+		return nil
+	}
 	if err := decoder.Unmarshal(data, value); err != nil {
 		return fmt.Errorf("decode %T: %w", value, err)
 	}

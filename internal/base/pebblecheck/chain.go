@@ -1,10 +1,3 @@
-// Package pebblecheck refuses a Pebble database that has lost a write and kept a later one.
-//
-// Pebble takes a damaged manifest record, and a missing or shortened write-ahead log, for the result of a crash. It
-// then replays the newer log over the gap. A real crash loses only the newest writes, so a gap is always damage.
-//
-// Chain finds every gap among the batches that it has committed. CheckFiles also covers the writes of releases
-// without a chain, and runs before Pebble changes a file, but a compaction can hide a gap from it.
 package pebblecheck
 
 import (

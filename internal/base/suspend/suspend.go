@@ -3,6 +3,7 @@ package suspend
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,6 +23,7 @@ func MeasureTotal() time.Duration {
 
 func readClock(id int32) time.Duration {
 	var reading unix.Timespec
-	_ = unix.ClockGettime(id, &reading) // It fails only for an unknown clock.
+	// The call never blocks, so the scheduler need not know of it. It fails only for an unknown clock.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(id), uintptr(unsafe.Pointer(&reading)), 0)
 	return time.Duration(reading.Nano())
 }

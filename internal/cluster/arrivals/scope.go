@@ -102,6 +102,15 @@ func appendSettingScopes(scopes []Scope, update *indexcmd.UpdateBucket) []Scope 
 	if update.SetLifecycle {
 		scopes = append(scopes, computeScope(kindDocument, bucket, 0, string(model.DocumentLifecycle)))
 	}
+	if update.Inventory != nil {
+		scopes = append(scopes, computeScope(kindDocument, bucket, 0, "inventory "+update.Inventory.ID))
+	}
+	if update.Lock != nil {
+		scopes = append(scopes, computeScope(kindDocument, bucket, 0, "object-lock"))
+	}
+	if update.QuotaBytes != nil || update.QuotaObjects != nil {
+		scopes = append(scopes, computeScope(kindDocument, bucket, 0, "quota"))
+	}
 	if update.DocumentKind != "" {
 		scopes = append(scopes, computeScope(kindDocument, bucket, 0, string(update.DocumentKind)))
 	}

@@ -27,6 +27,8 @@ const (
 	KindReencryption
 	// KindAttributeExpiry removes former tags and ACLs from a version's history.
 	KindAttributeExpiry
+	// KindTransition gives a version the storage class of a lifecycle rule.
+	KindTransition
 )
 
 // Change is the result of one command for one key.

@@ -2,21 +2,10 @@ package change
 
 import "photostore/internal/cluster/model"
 
-// Log names a sequence of changes that the index stores from model.Format5 on. The values are stored.
-type Log uint8
+// From model.Format5 on, the index keeps a log of the changes that destroy a version in a bucket that has or had
+// versioning. They are few, so it reaches back for most of an erasure interval.
 
-const (
-	// LogSubscribed has every change in the buckets with model.Bucket.HasSubscriber, for about one collection grace
-	// period.
-	LogSubscribed Log = iota
-	// LogDestructions has the changes that destroy a version in a bucket that has or had versioning. They are few, so
-	// it reaches back for most of an erasure interval.
-	LogDestructions
-	// LogCount is the number of logs.
-	LogCount
-)
-
-// Horizon is the last log entry whose changes a Log lacks. It is zero if the log has all that there ever were.
+// Horizon is the last log entry whose changes the log lacks. It is zero if the log has all that there ever were.
 type Horizon struct {
 	Index model.LogIndex `cbor:"1,keyasint,omitempty"`
 	// Time is the entry's cluster time.
@@ -25,7 +14,6 @@ type Horizon struct {
 
 // Query reads the changes of the log entries after After, in order.
 type Query struct {
-	Log   Log            `cbor:"1,keyasint,omitempty"`
 	After model.LogIndex `cbor:"2,keyasint,omitempty"`
 	// Bucket, unless zero, and Prefix select the keys.
 	Bucket model.BucketID `cbor:"3,keyasint,omitempty"`

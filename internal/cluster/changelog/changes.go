@@ -31,6 +31,9 @@ func ListChangedKeys(entries []model.LogEntry) (keys []ChangedKey) {
 		}
 		for index := range batch.Commands {
 			command := &batch.Commands[index]
+			if update := command.UpdateObject; update != nil && !update.SetTags && update.IsPublic == nil {
+				continue // No reader of the log follows Object Lock.
+			}
 			if key, hasKey := command.GetObjectKey(); hasKey {
 				isPlainDelete := command.DeleteObject != nil && command.DeleteObject.Version == model.LatestVersion
 				changesACL := command.UpdateObject != nil && command.UpdateObject.IsPublic != nil

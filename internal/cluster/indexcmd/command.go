@@ -63,6 +63,16 @@ type Batch struct {
 	Stamp *Stamp `cbor:"580,keyasint,omitempty"`
 }
 
+// HasOnlyDeletes reports whether every command is a DeleteObject.
+func (b *Batch) HasOnlyDeletes() bool {
+	for index := range b.Commands {
+		if b.Commands[index].DeleteObject == nil {
+			return false
+		}
+	}
+	return true
+}
+
 // BatchResult is the state machine's answer to a Batch.
 type BatchResult struct {
 	// Error refuses the whole batch: model.CodeWrongCluster, or model.CodeOutcomeUnknown for a batch
@@ -92,6 +102,7 @@ type Command struct {
 
 	Initialize      *Initialize      `cbor:"12,keyasint,omitempty"`
 	CreateAccessKey *model.AccessKey `cbor:"13,keyasint,omitempty"`
+	UpdateAccessKey *UpdateAccessKey `cbor:"971,keyasint,omitempty"`
 	// RevokeAccessKey is the ID of the key to remove.
 	RevokeAccessKey *string         `cbor:"14,keyasint,omitempty"`
 	UpdateSettings  *UpdateSettings `cbor:"15,keyasint,omitempty"`
@@ -111,6 +122,10 @@ type Command struct {
 	AbandonLogNodes *AbandonLogNodes `cbor:"500,keyasint,omitempty"`
 	AddStripe       *AddStripe       `cbor:"814,keyasint,omitempty"`
 
+	UpdateDestination *UpdateDestination `cbor:"930,keyasint,omitempty"`
+	AcknowledgeEvents *AcknowledgeEvents `cbor:"931,keyasint,omitempty"`
+	RecordInventory   *RecordInventory   `cbor:"1011,keyasint,omitempty"`
+
 	// IsBackdated may accompany a PutObject that has an upload. It then takes effect just before a later write or
 	// delete of its key, or fails with model.CodeConflict. Both fields need model.Format3.
 	IsBackdated      bool       `cbor:"85,keyasint,omitempty"`
@@ -118,6 +133,13 @@ type Command struct {
 
 	// AccessKey may accompany any command, which then fails unless that key still exists. It needs model.Format4.
 	AccessKey AccessKeyRef `cbor:"110,keyasint,omitzero"`
+
+	// IgnoresQuota accompanies a command of an undo or a restore, which no quota may prevent.
+	IgnoresQuota bool `cbor:"1010,keyasint,omitempty"`
+
+	// PolicyVersion is the model.SumPolicyVersions under which an S3 request was allowed. Its command fails with
+	// ErrPolicyChanged unless that is still current. It needs model.Format5.
+	PolicyVersion uint64 `cbor:"970,keyasint,omitempty"`
 
 	// Attempt may accompany the command of a signed S3 request. It needs model.Format5.
 	Attempt *Attempt `cbor:"600,keyasint,omitempty"`
@@ -214,6 +236,11 @@ type PutObject struct {
 	Upload    model.UploadID `cbor:"4,keyasint,omitempty"`
 	Condition Condition      `cbor:"5,keyasint,omitzero"`
 	Source    SelfCopy       `cbor:"20,keyasint,omitzero"`
+	// SharedSource, unless nil, supplies the blobs of Object, and its parts if it has a PartCount. It needs
+	// model.Format5.
+	SharedSource *SharedSource `cbor:"874,keyasint,omitempty"`
+	// EventType is model.EventPut, model.EventPost or model.EventCopy.
+	EventType model.EventType `cbor:"930,keyasint,omitempty"`
 }
 
 // SelfCopy makes a copy within one key atomic. The gateway has read the source earlier, so the state
@@ -233,6 +260,8 @@ type DeleteObject struct {
 	Condition Condition       `cbor:"3,keyasint,omitzero"`
 	// IsLost counts the version in model.Settings.LostVersionCount. It is ignored before model.Format4.
 	IsLost bool `cbor:"20,keyasint,omitempty"`
+	// BypassesGovernance ignores a retention with model.RetentionGovernance.
+	BypassesGovernance bool `cbor:"1010,keyasint,omitempty"`
 }
 
 // UpdateObject replaces the given attributes of an existing version.
@@ -242,13 +271,21 @@ type UpdateObject struct {
 	SetTags  bool            `cbor:"3,keyasint,omitempty"`
 	Tags     []model.Pair    `cbor:"4,keyasint,omitempty"`
 	IsPublic *bool           `cbor:"5,keyasint,omitempty"`
+	// ChecksTags requires that the version has ExpectedTags, on which a policy depends. It needs model.Format5.
+	ChecksTags   bool         `cbor:"970,keyasint,omitempty"`
+	ExpectedTags []model.Pair `cbor:"971,keyasint,omitempty"`
 	// SkipsHistory leaves model.Object.History as it is, because the command restores a value of the upload.
 	SkipsHistory bool `cbor:"160,keyasint,omitempty"`
+	// Retention, unless nil, and LegalHold, unless zero, replace those of the version. They are ignored before
+	// model.Format5. BypassesGovernance is as in DeleteObject.
+	Retention          *model.Retention `cbor:"1010,keyasint,omitempty"`
+	LegalHold          model.LegalHold  `cbor:"1011,keyasint,omitempty"`
+	BypassesGovernance bool             `cbor:"1012,keyasint,omitempty"`
 }
 
 // RewriteObject replaces the current null version by one with the same blobs and other attributes.
-// It is a copy of an object onto itself that moves no bytes. While versioning is enabled, two
-// versions would share the blobs, so it fails with ErrVersioningChanged.
+// Only gateways before release 0.5.0 send it, for a copy of an object onto itself. While versioning is enabled, it
+// fails with ErrVersioningChanged.
 type RewriteObject struct {
 	Target     ObjectKey        `cbor:"1,keyasint"`
 	Attributes model.Attributes `cbor:"2,keyasint,omitzero"`
@@ -305,6 +342,8 @@ type CompleteUpload struct {
 // UpdateBucket replaces the given settings of a bucket.
 type UpdateBucket struct {
 	Bucket model.BucketID `cbor:"1,keyasint"`
+	// IsPrivatePolicy exempts Document from BlockPublicPolicy. It is ignored before model.Format5.
+	IsPrivatePolicy bool `cbor:"970,keyasint,omitempty"`
 	// Versioning is unchanged if it is model.VersioningOff.
 	Versioning   model.Versioning      `cbor:"2,keyasint,omitempty"`
 	SetLifecycle bool                  `cbor:"3,keyasint,omitempty"`
@@ -312,8 +351,14 @@ type UpdateBucket struct {
 	// DocumentKind, unless empty, names the document to replace. An empty Document removes it.
 	DocumentKind model.DocumentKind `cbor:"5,keyasint,omitempty"`
 	Document     []byte             `cbor:"6,keyasint,omitempty"`
-	// HasSubscriber is ignored before model.Format5.
-	HasSubscriber *bool `cbor:"580,keyasint,omitempty"`
+	// Lock, which cannot disable Object Lock, and the limits of the quota are ignored before model.Format5.
+	Lock         *model.BucketLock `cbor:"1010,keyasint,omitempty"`
+	QuotaBytes   *int64            `cbor:"1011,keyasint,omitempty"`
+	QuotaObjects *int64            `cbor:"1012,keyasint,omitempty"`
+	// Notifications accompanies model.DocumentNotification.
+	Notifications []model.NotificationRule `cbor:"930,keyasint,omitempty"`
+	// Inventory is ignored before model.Format5.
+	Inventory *InventoryChange `cbor:"1013,keyasint,omitempty"`
 }
 
 // Initialize is the first command of a cluster. Its batch has no session and carries the new

@@ -26,10 +26,14 @@ func (c *Command) GetEffect() Effect {
 		return c.Maintenance.getEffect()
 	case c.ForbidBackdating != nil:
 		return c.ForbidBackdating.Target.getEffect() // A read of the key names the uploads that may still be backdated.
-	case c.CreateUpload != nil, c.StageBlob != nil, c.PutPart != nil, c.AbortUpload != nil:
+	case c.AbortUpload != nil:
+		return c.AbortUpload.Target.getEffect()
+	case c.CreateUpload != nil, c.StageBlob != nil, c.PutPart != nil:
 		return Effect{ChangesUploads: true}
 	case c.UpdateSettings != nil && !c.UpdateSettings.changesLookups(), c.AbandonLogNodes != nil:
 		return Effect{ChangesSettings: true}
+	case c.AcknowledgeEvents != nil:
+		return Effect{}
 	case c.MapChange != nil, c.UpdateMirror != nil, c.SetLogNodes != nil, c.UpdateGateways != nil, c.AddStripe != nil:
 		return Effect{}
 	}
@@ -53,10 +57,12 @@ func (m *Maintenance) getEffect() Effect {
 		return m.ExpireVersion.Target.getEffect()
 	case m.ExpireAttributes != nil:
 		return m.ExpireAttributes.Target.getEffect()
+	case m.TransitionVersion != nil:
+		return m.TransitionVersion.Target.getEffect()
 	case m.ExpireUpload != nil:
-		return Effect{ChangesUploads: true}
+		return m.ExpireUpload.Target.getEffect()
 	case m.AdvanceClock != nil, m.PurgeBlobs, m.DropSession != 0, m.CountUsage, m.TrimChanges != nil,
-		m.RecoveryLog != nil, len(m.QueueBlobs) > 0:
+		m.RecoveryLog != nil, len(m.QueueBlobs) > 0, m.SetLifecycleProgress != nil, m.PurgeLostBlobs != nil:
 		return Effect{}
 	}
 	return Effect{IsGlobal: true}

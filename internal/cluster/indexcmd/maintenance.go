@@ -6,7 +6,7 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// Maintenance is one bounded step of the index's own maintenance. Only the leader proposes it.
+// Maintenance is one bounded step of the index's own maintenance. The leader proposes it, or else an admin command.
 // Exactly one step is set. Every step is checked again when it is applied, so a late or repeated
 // one does no harm.
 type Maintenance struct {
@@ -30,11 +30,35 @@ type Maintenance struct {
 	TrimChanges      *TrimChanges      `cbor:"580,keyasint,omitempty"`
 	// QueueBlobs puts blobs into the coding queue, or has their stripes rewritten. It needs model.Format5.
 	QueueBlobs []model.BlobRef `cbor:"815,keyasint,omitempty"`
+	// TransitionVersion needs model.Format5.
+	TransitionVersion *TransitionVersion `cbor:"875,keyasint,omitempty"`
+	// SetLifecycleProgress needs model.Format5.
+	SetLifecycleProgress *LifecycleProgress `cbor:"1122,keyasint,omitempty"`
+	// PurgeLostBlobs needs model.Format5.
+	PurgeLostBlobs *PurgeLostBlobs `cbor:"1210,keyasint,omitempty"`
 	// HasSingleClock accompanies AdvanceClock in a group of one voter, and needs model.Format4.
 	HasSingleClock bool `cbor:"150,keyasint,omitempty"`
 	// MayHaveForked accompanies AdvanceClock only in logs of release 0.4.0. It is true if the term began after
 	// a restart of the group and a data node has not reported its witness since, and false if all have.
 	MayHaveForked *bool `cbor:"151,keyasint,omitempty"`
+}
+
+// PurgeLostBlobs ends the grace period of blobs that are pending deletion, and of which no disk has a copy. They serve
+// no reader, and would keep their partitions unverified. It ignores an ID that the row of the queue does not name.
+type PurgeLostBlobs struct {
+	_   struct{} `cbor:",toarray"`
+	Row uint64
+	IDs []model.BlobID
+}
+
+// WholeLifecycleProgress is the share of a finished shard.
+const WholeLifecycleProgress = 1_000_000
+
+// LifecycleProgress lets the next leader continue a lifecycle scan. It names no key, because that would outlive the
+// erasure of a deleted object.
+type LifecycleProgress struct {
+	// Shares has the finished share of each shard of the running scan. It is empty if none is running.
+	Shares []uint32 `cbor:"1,keyasint,omitempty"`
 }
 
 // AdvanceClock moves the replicated clocks, and with them the generation (invariant I4).
@@ -62,4 +86,14 @@ type ExpireAttributes struct {
 	Target        ObjectKey
 	Version       model.VersionID
 	ReplacedUntil int64
+}
+
+// TransitionVersion raises the storage class of a version, because a lifecycle rule selects it.
+type TransitionVersion struct {
+	_       struct{} `cbor:",toarray"`
+	Target  ObjectKey
+	Version model.VersionID
+	Class   model.StorageClass
+	// KnownIndex is as in ExpireVersion.
+	KnownIndex model.LogIndex
 }

@@ -40,3 +40,15 @@ type ReplaceBlobs struct {
 	// SealedTags are the tags in the descriptor of the last blob. They are ignored before model.Format4.
 	SealedTags []model.Pair `cbor:"230,keyasint,omitempty"`
 }
+
+// SharedSource is the version whose blobs a copy shares. The state machine reads it when it applies the copy, so
+// the copy gets only blobs that are live then. If it cannot, it fails with ErrSourceNotShareable.
+type SharedSource struct {
+	Key ObjectKey `cbor:"1,keyasint"`
+	// Version is never model.LatestVersion or model.NullVersion.
+	Version model.VersionID `cbor:"2,keyasint"`
+}
+
+// ErrSourceNotShareable is a stored result, which a gateway recognizes by its message. It then copies the bytes.
+var ErrSourceNotShareable = model.Errorf(model.CodeUnavailable,
+	"the source of the copy has been removed, or its blobs cannot be shared")

@@ -41,6 +41,8 @@ type Query struct {
 	Clock   bool          `cbor:"581,keyasint,omitempty"`
 	// BucketLoss asks for the last time at which the bucket may have had a current object that has left no trace.
 	BucketLoss model.BucketID `cbor:"582,keyasint,omitempty"`
+	// QuotaUsage needs model.Format5.
+	QuotaUsage *indexcmd.ObjectKey `cbor:"1010,keyasint,omitempty"`
 
 	// Stripes asks for the stripe of each fragment, and for that in which each other blob lives. Like Coding it needs
 	// model.Format5.
@@ -87,9 +89,14 @@ type QueryResult struct {
 	Changes        *change.Page        `cbor:"580,keyasint,omitempty"`
 	Clock          *model.ClusterClock `cbor:"581,keyasint,omitempty"`
 	BucketLossTime int64               `cbor:"582,keyasint,omitempty"`
+	QuotaUsage     QuotaUsage          `cbor:"1010,keyasint,omitzero"`
+	// RetentionClock accompanies Clock.
+	RetentionClock model.RetentionClock `cbor:"1011,keyasint,omitzero"`
 	// Stripes has an element for each of Query.Stripes, which is nil if that blob has replicas or does not exist.
 	Stripes []*model.Stripe `cbor:"816,keyasint,omitempty"`
-	Coding  *CodingPage     `cbor:"817,keyasint,omitempty"`
+	// FirstLiveShards has, for each of Stripes, the lowest shard whose member still lives in the stripe.
+	FirstLiveShards []uint8     `cbor:"1260,keyasint,omitempty"`
+	Coding          *CodingPage `cbor:"817,keyasint,omitempty"`
 	// RemovedDeleteTimes has a time in the same unit, or zero, for each of Query.RemovedDeletes.
 	RemovedDeleteTimes []int64 `cbor:"140,keyasint,omitempty"`
 	// SealedTagReleaseTimes is that of rows.Header, and accompanies Settings.
@@ -98,7 +105,9 @@ type QueryResult struct {
 	OldestPutAt int64 `cbor:"247,keyasint,omitempty"`
 	// RecoveryReleases accompanies GenerationLog.
 	RecoveryReleases []recoverylog.Release `cbor:"540,keyasint,omitempty"`
-	// GenerationLog has the most recent generations that are over, oldest first.
+	// StaleLabels accompanies GenerationLog.
+	StaleLabels StaleLabels `cbor:"878,keyasint,omitzero"`
+	// GenerationLog has the most recent generations that are over, and a sample of the earlier ones, oldest first.
 	GenerationLog []GenerationEnd `cbor:"57,keyasint,omitempty"`
 }
 
@@ -153,6 +162,8 @@ type ListedObject struct {
 	Origin model.VersionOrigin `cbor:"-"`
 	// TagsReplacedAt is model.AttributeHistory.GetTagsReplacedAt. It is sent in ObjectPage.TagReplacementTimes.
 	TagsReplacedAt int64 `cbor:"-"`
+	// StorageClass is sent in ObjectPage.Classes.
+	StorageClass model.StorageClass `cbor:"-"`
 	// Details is nil, or an element of ObjectPage.Details.
 	Details *VersionDetails `cbor:"-"`
 }
@@ -163,7 +174,8 @@ type VersionDetails struct {
 	FirstVersion model.VersionID  `cbor:"1,keyasint,omitempty"`
 	Attributes   model.Attributes `cbor:"2,keyasint,omitzero"`
 	// AttributesChangedAt is model.AttributeHistory.ChangedAt, or zero.
-	AttributesChangedAt int64 `cbor:"3,keyasint,omitempty"`
+	AttributesChangedAt int64            `cbor:"3,keyasint,omitempty"`
+	Lock                model.ObjectLock `cbor:"1010,keyasint,omitzero"`
 }
 
 // ObjectPage answers a ListObjectsQuery. If IsTruncated is set, NextKey and NextVersion are the
@@ -182,6 +194,8 @@ type ObjectPage struct {
 	TagReplacementTimes []int64 `cbor:"160,keyasint,omitempty"`
 	// Details is empty, or has an element for each of Objects.
 	Details []VersionDetails `cbor:"520,keyasint,omitempty"`
+	// Classes has ListedObject.StorageClass for Objects, up to the last that is not in model.ClassStandard.
+	Classes []model.StorageClass `cbor:"877,keyasint,omitempty"`
 	// HasMovedNullVersion means that the page continues within a key whose null version may have had another position.
 	HasMovedNullVersion bool `cbor:"230,keyasint,omitempty"`
 }
@@ -243,6 +257,8 @@ type PartitionPage struct {
 	Holders []*ring.Node `cbor:"5,keyasint,omitempty"`
 	// OtherNodes are the live nodes that are not holders, newest first.
 	OtherNodes []*ring.Node `cbor:"6,keyasint,omitempty"`
+	// IsGroupAtRisk is ring.Map.IsGroupAtRisk for a slot.
+	IsGroupAtRisk bool `cbor:"820,keyasint,omitempty"`
 }
 
 // DeletionsQuery reads the blobs of some partitions that left the index during one generation.
@@ -272,6 +288,10 @@ type ManifestsQuery struct {
 	Limit  int    `cbor:"2,keyasint,omitempty"`
 	// IncludeSeals asks for ManifestPage.Seals. Release 0.2.0 ignores it.
 	IncludeSeals bool `cbor:"55,keyasint,omitempty"`
+	// MaxSplitCount asks for ManifestPage.Splits. There are none before model.Format5.
+	MaxSplitCount int `cbor:"1123,keyasint,omitempty"`
+	// Until, unless empty, is one of ManifestPage.Splits. The walk ends where one with that Cursor begins.
+	Until []byte `cbor:"1124,keyasint,omitempty"`
 }
 
 // Manifest is one version, other than a delete marker, and its blobs.
@@ -289,4 +309,6 @@ type ManifestPage struct {
 	Next      []byte     `cbor:"2,keyasint,omitempty"`
 	// Seals has an element for each manifest, if the query asks for it.
 	Seals []model.Seals `cbor:"55,keyasint,omitempty"`
+	// Splits are ascending cursors that divide the whole walk into ranges of similar size.
+	Splits [][]byte `cbor:"1125,keyasint,omitempty"`
 }

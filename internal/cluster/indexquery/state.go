@@ -28,6 +28,8 @@ type State struct {
 	LostVersionCount int64 `cbor:"91,keyasint,omitempty"`
 	// IsIndexFull is model.Settings.IndexFull.
 	IsIndexFull bool `cbor:"170,keyasint,omitempty"`
+	// HasStaleLabels means that StaleLabels.Count is not zero.
+	HasStaleLabels bool `cbor:"879,keyasint,omitempty"`
 
 	// Leader and Members are addresses. They are routing hints and not part of the view.
 	Leader  string   `cbor:"8,keyasint,omitempty"`

@@ -1,6 +1,10 @@
 package indexquery
 
-import "photostore/internal/cluster/model"
+import (
+	"time"
+
+	"photostore/internal/cluster/model"
+)
 
 // MaxStripesPerQuery bounds Query.Stripes.
 const MaxStripesPerQuery = 1024
@@ -31,6 +35,29 @@ type QueuedBlob struct {
 type CodingQuery struct {
 	From  model.BlobRef `cbor:"1,keyasint"`
 	Limit int           `cbor:"2,keyasint,omitempty"`
+	// DamagedFrom asks for CodingPage.DamagedStripes, from that position in the order of their damage.
+	DamagedFrom *DamagePosition `cbor:"820,keyasint,omitempty"`
+	// GroupFrom asks for CodingPage.GroupStripes, from that stripe ID to the end of its group.
+	GroupFrom *model.BlobID `cbor:"821,keyasint,omitempty"`
+}
+
+// MaxStripesPerPage bounds each list of stripes in a CodingPage. A shorter list is the last.
+const MaxStripesPerPage = 512
+
+// DamagePosition orders the damaged stripes.
+type DamagePosition struct {
+	_          struct{} `cbor:",toarray"`
+	Generation model.Generation
+	Stripe     model.BlobID
+}
+
+// ListedStripe is a stripe with the members that still live in it.
+type ListedStripe struct {
+	_           struct{} `cbor:",toarray"`
+	ID          model.BlobID
+	LiveMembers []model.BlobRef
+	// DamagedIn is nil unless the stripe is damaged.
+	DamagedIn *model.Generation
 }
 
 // CodingPage answers a CodingQuery.
@@ -42,6 +69,11 @@ type CodingPage struct {
 	// OldestDamage is the generation in which the oldest damaged stripe became one, or nil if there is none.
 	// No stripe of the index holds a blob that was purged in an earlier generation.
 	OldestDamage *model.Generation `cbor:"4,keyasint,omitempty"`
+	// OldestDamageAge is the uptime since a stripe of that generation was damaged.
+	OldestDamageAge time.Duration `cbor:"1170,keyasint,omitempty"`
+
+	DamagedStripes []ListedStripe `cbor:"820,keyasint,omitempty"`
+	GroupStripes   []ListedStripe `cbor:"821,keyasint,omitempty"`
 }
 
 // CodingCounts describes the erasure coding of the whole index. A stripe is damaged from the moment at which a member

@@ -8,6 +8,8 @@ import "photostore/internal/cluster/model"
 type UnlinkedBlobsQuery struct {
 	// Cursor is empty, or the Next of the previous page.
 	Cursor []byte `cbor:"1,keyasint,omitempty"`
+	// PendingOnly skips the staged blobs and those of parts, unless the member has release 0.4.0 or an earlier one.
+	PendingOnly bool `cbor:"1211,keyasint,omitempty"`
 }
 
 // UnlinkedBlobPage answers an UnlinkedBlobsQuery. Next is empty on the last page.
@@ -17,4 +19,6 @@ type UnlinkedBlobPage struct {
 	// Uploads has the upload of each blob, or zero for one that is pending deletion. A member of
 	// release 0.2.0 omits it.
 	Uploads []model.UploadID `cbor:"55,keyasint,omitempty"`
+	// PendingRows answers PendingOnly. It has the row of each blob in the queue of pending deletions.
+	PendingRows []uint64 `cbor:"1212,keyasint,omitempty"`
 }

@@ -66,8 +66,10 @@ type Client struct {
 	workers   sync.WaitGroup
 	// minHedgeInterval is a lower bound on every hedge delay and on the interval between leader checks.
 	minHedgeInterval time.Duration
-	operator         string
-	isInternal       bool
+	// routeCheckDelay is the time.Duration of SetRouteCheckDelay.
+	routeCheckDelay atomic.Int64
+	operator        string
+	isInternal      bool
 
 	// lastReadError is the failure of the last read that a member ended, or nil if that succeeded.
 	lastReadError atomic.Pointer[error]
@@ -76,14 +78,17 @@ type Client struct {
 	// lastCommitError is that of the last attempt to commit a batch, or nil if it succeeded.
 	lastCommitError atomic.Pointer[error]
 
-	currentMap atomic.Pointer[cachedMap]
+	currentMap atomic.Pointer[CachedMap]
 	// mapOutdated holds a token when a state has shown a newer epoch than the cached map's.
 	mapOutdated chan struct{}
 
 	lookups        batcher[indexquery.ResolveQuery, *wire.ReadResponse]
-	mapRefreshes   batcher[struct{}, *cachedMap]
+	mapRefreshes   batcher[struct{}, *CachedMap]
 	commitPipeline pipeline
 	readRunner     hedge.Runner[readOutcome]
+
+	stripeLookups, staleStripeLookups stripeBatcher
+	staleLookupRunner                 hedge.Runner[staleLookupOutcome]
 }
 
 // New returns a client that connects on first use. The caller closes it.
@@ -106,22 +111,23 @@ func New(config Config) *Client {
 		Name: "photostore_relayed_peers", Help: "Nodes that this process reaches only through another node.",
 	}, func() float64 { return float64(c.transport.CountRelayedPeers()) })
 	if config.IsBackground {
-		c.minHedgeInterval = backgroundHedgeDelay
+		c.minHedgeInterval, c.router.sparesLeader = backgroundHedgeDelay, true
 	}
 	c.transport.UseRelays(c.listRelays)
 	c.transport.UseFallbackRelays(c.listFallbackRelays)
-	c.currentMap.Store(&cachedMap{})
+	c.currentMap.Store(&CachedMap{})
 	c.commitPipeline = newPipeline(commitOverlapDelay, maxBatchesInFlight)
 	c.commitPipeline.getMinInterval = c.GetCommitInterval
 	c.lookups.pipeline = newPipeline(lookupOverlapDelay, maxBatchesInFlight)
 	c.lookups.maxItemCount, c.lookups.send = maxLookupsPerBatch, c.sendLookups
 	c.mapRefreshes.pipeline = newPipeline(0, 1)
 	c.mapRefreshes.maxItemCount = maxLookupsPerBatch
-	c.mapRefreshes.send = func(context.Context, []struct{}) (*cachedMap, error) { return c.fetchMap(ctx) }
+	c.mapRefreshes.send = func(context.Context, []struct{}) (*CachedMap, error) { return c.fetchMap(ctx) }
 
 	c.workers.Go(func() { c.lookups.run(ctx) })
 	c.workers.Go(func() { c.mapRefreshes.run(ctx) })
 	c.workers.Go(func() { c.runCommits(ctx) })
+	c.startStripeLookups(ctx)
 	if config.FollowMap {
 		c.workers.Go(func() { c.followMap(ctx) })
 		c.workers.Go(func() { c.probeMembers(ctx) })

@@ -29,6 +29,7 @@ type fakeGroup struct {
 	state    indexquery.State
 	onRead   func(ctx context.Context, queries []indexquery.Query) []indexquery.QueryResult
 	onCommit func(ctx context.Context, address string, encoded []byte) (indexcmd.BatchResult, error)
+	onLocate func(ctx context.Context, memberIndex int, blobs []model.BlobID) ([]*model.Stripe, error)
 }
 
 func (g *fakeGroup) updateState(update func(*indexquery.State)) indexquery.State {
@@ -53,6 +54,11 @@ func startFakeGroup(t *testing.T, group *fakeGroup) *Client {
 					}
 					response.State = group.getState()
 					return response, nil
+				})
+			wire.MethodLocateBlobs.Handle(server,
+				func(ctx context.Context, request *wire.LocateBlobsRequest) (*wire.LocateBlobsResponse, error) {
+					stripes, err := group.onLocate(ctx, memberIndex, request.Blobs)
+					return &wire.LocateBlobsResponse{Stripes: stripes}, err
 				})
 			wire.MethodCommit.Handle(server,
 				func(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {

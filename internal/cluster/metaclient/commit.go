@@ -21,14 +21,18 @@ func (c *Client) Commit(ctx context.Context, command indexcmd.Command) (indexcmd
 func (c *Client) CommitFor(
 	ctx context.Context, requester Requester, command indexcmd.Command,
 ) (indexcmd.CommandResult, error) {
-	results, err := c.CommitAllFor(ctx, requester, []indexcmd.Command{command})
-	if err != nil {
-		return indexcmd.CommandResult{}, err
+	for {
+		results, err := c.CommitAllFor(ctx, requester, []indexcmd.Command{command})
+		if err != nil {
+			return indexcmd.CommandResult{}, err
+		}
+		if results[0].Error == nil {
+			return results[0], nil
+		}
+		if requester, err = renewAuthorization(ctx, requester, results[0].Error); err != nil {
+			return indexcmd.CommandResult{}, err
+		}
 	}
-	if results[0].Error != nil {
-		return indexcmd.CommandResult{}, results[0].Error
-	}
-	return results[0], nil
 }
 
 // CommitAll commits independent commands, in no particular order. Each result may hold an error
@@ -56,7 +60,7 @@ func (c *Client) CommitAllFor(
 			return slices.Repeat([]indexcmd.CommandResult{{Error: indexcmd.ErrIndexFull}}, len(commands)), nil
 		}
 	}
-	c.attachAccessKey(requester, commands)
+	attachAuthorization(requester, commands)
 	checkClient := func() error {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -108,6 +112,7 @@ func (c *Client) sendBatch(ctx context.Context, batch *CommitBatch) {
 	defer cancel()
 	request := wire.CommitRequest{Witness: c.GetState().Witness, Batch: codec.Marshal(built), Operator: c.operator}
 	request.AcceptsPending, request.IsInternal = c.acceptsPending.Load(), c.isInternal
+	request.HasOnlyDeletes = built.HasOnlyDeletes()
 	var response *wire.CommitResponse
 	attempts, err := c.retryOnLeader(ctx, func(ctx context.Context, address string) (err error) {
 		request.Timing = c.DescribeTiming(batch)

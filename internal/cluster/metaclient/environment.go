@@ -39,7 +39,7 @@ func (e networkEnvironment) LookUpWithReadIndex(
 
 func (e networkEnvironment) HandleState(state *indexquery.State) {
 	e.client.router.updateGroup(state.Leader, state.Members)
-	if !e.client.currentMap.Load().isCurrent(state) {
+	if !e.client.currentMap.Load().IsCurrent(state) {
 		wait.Notify(e.client.mapOutdated)
 	}
 }

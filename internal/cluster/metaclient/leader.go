@@ -43,8 +43,7 @@ type LeaderAttempts struct {
 func (a *LeaderAttempts) RecordAttempt(err error) (isFinal bool) {
 	if !errors.Is(err, context.DeadlineExceeded) {
 		a.refusal = nil
-		// The cause of an error stays in its process, so one that has a cause is a failure of the transport.
-		if errors.Unwrap(err) == nil && model.CodeOf(err) != model.CodeNotLeader {
+		if !isTransportFailure(err) && model.CodeOf(err) != model.CodeNotLeader {
 			a.refusal = err
 		}
 	}
@@ -57,6 +56,9 @@ func (a *LeaderAttempts) RecordAttempt(err error) (isFinal bool) {
 	}
 	return false
 }
+
+// isTransportFailure is false for an error that a member sent, because the cause of an error stays in its process.
+func isTransportFailure(err error) bool { return errors.Unwrap(err) != nil }
 
 // DescribeTimeout returns the error of a request for which no attempt was final.
 func (a *LeaderAttempts) DescribeTimeout(lastErr error) error {
@@ -85,7 +87,7 @@ func (c *Client) retryOnLeader(
 			err = c.callWhileLeader(ctx, leaderCtx, leader, func(ctx context.Context) error {
 				return call(ctx, leader)
 			})
-			if model.CodeOf(err) == model.CodeUnavailable {
+			if model.CodeOf(err) == model.CodeUnavailable && isTransportFailure(err) {
 				c.transport.CheckRoute(leader)
 			}
 			if attempts.RecordAttempt(err) {
@@ -108,6 +110,12 @@ func (c *Client) retryOnLeader(
 	}
 }
 
+// SetRouteCheckDelay sets how long a call to the leader is unanswered before a relay is sought, at most a third of its
+// timeout. A search costs the members five handshakes, and all nodes of a fleet find their leader late at once.
+func (c *Client) SetRouteCheckDelay(delay time.Duration) {
+	c.routeCheckDelay.Store(int64(min(delay, requestTimeout/3)))
+}
+
 // callWhileLeader runs call and cancels it when leaderCtx ends.
 func (c *Client) callWhileLeader(
 	ctx, leaderCtx context.Context, leader string, call func(ctx context.Context) error,
@@ -116,13 +124,16 @@ func (c *Client) callWhileLeader(
 	defer cancel()
 	defer context.AfterFunc(leaderCtx, cancel)()
 	interval := max(leaderCheckInterval, c.minHedgeInterval)
+	routeCheckAt := time.Now().Add(time.Duration(c.routeCheckDelay.Load()))
 	watcher := time.AfterFunc(interval, func() {
 		if c.minHedgeInterval > 0 && c.isLeaderReplaced(ctx, leaderCtx, leader) {
 			return
 		}
 		var backoff wait.Backoff
 		wait.RunSteps(ctx, nil, func() time.Duration {
-			c.transport.CheckRoute(leader)
+			if !time.Now().Before(routeCheckAt) {
+				c.transport.CheckRoute(leader)
+			}
 			_, _ = c.RefreshState(ctx) // Only the routing hints in the answer matter.
 			// The leader is confirmed, and may be late because of the checks of a thousand background clients.
 			return backoff.Advance(interval, max(interval, 4*c.minHedgeInterval))

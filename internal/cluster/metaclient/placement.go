@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexquery"
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 )
 
@@ -14,23 +14,11 @@ import (
 // still. The transport ends the calls to a member that has died or frozen.
 const mapFetchTimeout = 5 * time.Minute
 
-// cachedMap is a placement map and the lineage in which its epoch counts.
-type cachedMap struct {
-	lineage      model.Lineage
-	placementMap *ring.Map
-	// isUnstored is that of wire.ReadResponse.
-	isUnstored bool
-}
-
-func (m *cachedMap) isCurrent(state *indexquery.State) bool {
-	if m.placementMap == nil || m.lineage != state.Lineage {
-		return false
-	}
-	return m.placementMap.GetEpoch() == state.Epoch || (m.placementMap.GetEpoch() > state.Epoch && !m.isUnstored)
-}
+// mapIntervalFactor commit intervals separate two fetches for which no request waits.
+const mapIntervalFactor = 8
 
 // GetMap returns the cached placement map, which is nil until the first one has arrived.
-func (c *Client) GetMap() *ring.Map { return c.currentMap.Load().placementMap }
+func (c *Client) GetMap() *ring.Map { return c.currentMap.Load().Map }
 
 // RefreshMap returns a placement map that is at least as new as the call.
 func (c *Client) RefreshMap(ctx context.Context) (*ring.Map, error) {
@@ -43,45 +31,30 @@ func (c *Client) RefreshMap(ctx context.Context) (*ring.Map, error) {
 		}
 		return nil, err
 	}
-	return refreshed.placementMap, nil
+	return refreshed.Map, nil
 }
 
 // fetchMap never runs concurrently with itself. It outlasts its callers, so that a slow answer still fills the cache.
-func (c *Client) fetchMap(ctx context.Context) (*cachedMap, error) {
+func (c *Client) fetchMap(ctx context.Context) (*CachedMap, error) {
 	ctx, cancel := context.WithTimeout(ctx, mapFetchTimeout)
 	defer cancel()
 	cached := c.currentMap.Load()
 	for {
-		var since model.Epoch
-		if cached.placementMap != nil && !cached.isUnstored {
-			since = cached.placementMap.GetEpoch()
-		}
-		response, err := c.read(ctx, []indexquery.Query{{MapSince: &since}}, maxHedgeDelay)
+		response, err := c.read(ctx, []indexquery.Query{cached.BuildQuery()}, maxHedgeDelay)
 		if err != nil {
 			return nil, err
 		}
-		result, state := response.Results[0], response.State
-		if result.Error != nil {
-			return nil, result.Error
-		}
-		refreshed := &cachedMap{lineage: state.Lineage, isUnstored: response.IsUnstored}
-		switch {
-		case since == 0:
-			refreshed.placementMap, err = ring.LoadMap(result.Map)
-		case state.Lineage == cached.lineage:
-			refreshed.placementMap, err = cached.placementMap.ApplyDelta(result.Map)
-		default: // The index was restored, so the delta does not fit the cached map.
-			cached = &cachedMap{}
-			continue
-		}
-		if err != nil {
+		if cached, err = cached.ApplyResponse(response); err != nil {
 			return nil, err
 		}
-		c.currentMap.Store(refreshed)
-		return refreshed, nil
+		if cached.Map != nil {
+			c.currentMap.Store(cached)
+			return cached, nil
+		}
 	}
 }
 
+// followMap is paced like commits, because every confirmation of a rebalance is an epoch.
 func (c *Client) followMap(ctx context.Context) {
 	for {
 		select {
@@ -89,8 +62,9 @@ func (c *Client) followMap(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if !c.currentMap.Load().isCurrent(c.state.Load()) {
+		if !c.currentMap.Load().IsCurrent(c.state.Load()) {
 			_, _ = c.RefreshMap(ctx) // After a failure, the next state triggers another attempt.
+			_ = wait.Sleep(ctx, mapIntervalFactor*c.GetCommitInterval())
 		}
 	}
 }

@@ -25,6 +25,9 @@ const (
 // time and never correctness.
 type router struct {
 	seeds []string
+	// sparesLeader sends the reads of a large group to its followers. A fleet of data nodes reads most after an outage,
+	// when every commit waits for the leader too.
+	sparesLeader bool
 
 	mutex sync.Mutex
 	// addresses are the members, followed by the seeds that are not members. The seeds stay,
@@ -96,16 +99,41 @@ func (r *router) chooseReader(excluded []string) (best string, bestLatency time.
 	defer r.mutex.Unlock()
 	for _, address := range r.addresses {
 		latency := r.getLatency(address).Get()
+		if address == r.leader && r.memberCount > maxSmallGroupSize {
+			continue
+		}
 		if !slices.Contains(excluded, address) && (best == "" || latency < bestLatency) {
 			best, bestLatency = address, latency
 		}
 	}
 	leaderLatency := r.getLatency(r.leader).Get()
 	isLeaderAvailable := r.leader != "" && !slices.Contains(excluded, r.leader)
-	if r.memberCount > maxSmallGroupSize && isLeaderAvailable && leaderLatency <= leaderPreference*bestLatency {
+	isLeaderPreferred := leaderLatency <= leaderPreference*bestLatency
+	if r.sparesLeader {
+		isLeaderPreferred = bestLatency >= backgroundHedgeDelay
+	}
+	if r.memberCount > maxSmallGroupSize && isLeaderAvailable && (best == "" || isLeaderPreferred) {
 		return r.leader, leaderLatency
 	}
 	return best, bestLatency
+}
+
+// drawReader is chooseReader for a read that needs no leader. It spreads those over the members that answer before
+// the fastest would be hedged.
+func (r *router) drawReader(excluded []string) (address string, latency time.Duration) {
+	address, latency = r.chooseReader(excluded)
+	maxLatency := max(hedgeFactor*latency, minLookupHedgeDelay)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	candidateCount := 0
+	for _, member := range r.addresses[:r.memberCount] {
+		if r.getLatency(member).Get() <= maxLatency && !slices.Contains(excluded, member) {
+			if candidateCount++; rand.IntN(candidateCount) == 0 {
+				address = member
+			}
+		}
+	}
+	return address, latency
 }
 
 // recordLatency adds a sample to an address's average.

@@ -34,6 +34,20 @@ func TestOnlyALargeGroupPrefersItsLeaderForReads(t *testing.T) {
 	}
 }
 
+func TestDataNodeReadsFromTheLeaderOnlyIfNoFollowerAnswers(t *testing.T) {
+	members := []string{"leader", "b", "c", "d", "e"}
+	r := newRouter(members)
+	r.sparesLeader = true
+	r.updateGroup("leader", members)
+	for range members[1:] {
+		address, _ := r.chooseReader(nil)
+		require.NotEqual(t, "leader", address)
+		r.recordLatency(address, failurePenalty)
+	}
+	address, _ := r.chooseReader(nil)
+	require.Equal(t, "leader", address)
+}
+
 func TestRemovedMemberIsNoRelay(t *testing.T) {
 	client := &Client{router: newRouter([]string{"leader", "removed"})}
 	require.Equal(t, []string{"removed"}, client.listRelays("leader"), "no member list is known yet")

@@ -55,6 +55,31 @@ type AccessKey struct {
 	DeniesDeletes bool `cbor:"7,keyasint,omitempty"`
 	// DeniesDestruction removes from RightWrite whatever removes a version for good. It needs Format3.
 	DeniesDestruction bool `cbor:"40,keyasint,omitempty"`
+
+	// The remaining fields need Format5, and only they can change.
+
+	// Role is nil for an ordinary key. PolicyVersion counts its changes.
+	Role          *Role      `cbor:"970,keyasint,omitempty"`
+	PolicyVersion uint64     `cbor:"971,keyasint,omitempty"`
+	Limits        RateLimits `cbor:"972,keyasint,omitzero"`
+}
+
+// RateLimits bounds the use of an access key and its sessions through all gateways together. Zero means no limit.
+type RateLimits struct {
+	RequestsPerSecond int64 `cbor:"1,keyasint,omitempty"`
+	// BytesPerSecond covers the bodies of requests and responses.
+	BytesPerSecond int64 `cbor:"2,keyasint,omitempty"`
+}
+
+// SumPolicyVersions increases with every change of a policy that applies to key in bucket. Either may be nil.
+func SumPolicyVersions(key *AccessKey, bucket *Bucket) (sum uint64) {
+	if key != nil {
+		sum = key.PolicyVersion
+	}
+	if bucket != nil {
+		sum += bucket.PolicyVersion
+	}
+	return sum
 }
 
 // NewAccessKey returns a key with a random ID and secret, in the lengths that AWS uses.

@@ -122,21 +122,14 @@ func (o *Object) ReplaceAttributes(attributes Attributes, removedAt int64) {
 	o.Attributes = attributes
 }
 
-// RecordRemovedHeaders counts a header of formerAttributes that o lacks as a removed sealed tag, because the blobs
-// hold it too. It was removed at removedAt or later.
-func (o *Object) RecordRemovedHeaders(formerAttributes Attributes, removedAt int64) {
-	if !o.History.HasRemovedSealedTag() && !o.Attributes.Includes(Attributes{Headers: formerAttributes.Headers}) {
-		o.History = new(*cmp.Or(o.History, &AttributeHistory{}))
-		o.History.SealedTagRemovedAt = removedAt
-	}
-}
-
-// Includes reports whether a has every header and every tag of other.
+// Includes reports whether a has every tag and every header of other. It ignores the directives for caches, which
+// say nothing about a person, so that a change of theirs needs no erasure.
 func (a Attributes) Includes(other Attributes) bool {
-	includesAll := func(superset, subset []Pair) bool {
-		return !slices.ContainsFunc(subset, func(pair Pair) bool { return !slices.Contains(superset, pair) })
+	lacksHeader := func(header Pair) bool {
+		return header.Name != "cache-control" && header.Name != "expires" && !slices.Contains(a.Headers, header)
 	}
-	return includesAll(a.Headers, other.Headers) && includesAll(a.Tags, other.Tags)
+	lacksTag := func(tag Pair) bool { return !slices.Contains(a.Tags, tag) }
+	return !slices.ContainsFunc(other.Headers, lacksHeader) && !slices.ContainsFunc(other.Tags, lacksTag)
 }
 
 // RecordSealedTags follows a replacement of the version's blobs by ones that hold sealedTags.

@@ -29,6 +29,8 @@ const (
 	// DocumentPublicAccessBlock, and a DocumentOwnership that turns ACLs off, need Format2.
 	DocumentPublicAccessBlock DocumentKind = "public-access-block"
 	DocumentOwnership         DocumentKind = "ownership"
+	// DocumentNotification is Bucket.Notifications in the form that clients read. It needs Format5.
+	DocumentNotification DocumentKind = "notification"
 )
 
 // Bucket is a bucket and its settings. A Bucket that came from the index is immutable.
@@ -42,12 +44,17 @@ type Bucket struct {
 	Versioning Versioning              `cbor:"5,keyasint,omitempty"`
 	Lifecycle  []LifecycleRule         `cbor:"6,keyasint,omitempty"`
 	Documents  map[DocumentKind][]byte `cbor:"7,keyasint,omitempty"`
+	// PolicyVersion counts the changes of the policy and of the public access block, from Format5 on.
+	PolicyVersion uint64 `cbor:"970,keyasint,omitempty"`
 	// VersionedAt is when an update from Format4 on ended VersioningOff, in the unit of CreatedAt, or zero.
 	VersionedAt int64 `cbor:"40,keyasint,omitempty"`
-	// HasSubscriber makes the index record every change of the bucket's versions in change.LogSubscribed, so that a
-	// consumer can follow the results. It needs Format5. It is off because the record adds about 15% to the CPU time of
-	// applying a PUT, and whoever reads it turns it on. See journal/change-records.md.
-	HasSubscriber bool `cbor:"580,keyasint,omitempty"`
+	// Lock and Quota need Format5. A zero field of Quota is no limit.
+	Lock  BucketLock `cbor:"1010,keyasint,omitzero"`
+	Quota Footprint  `cbor:"1011,keyasint,omitzero"`
+	// Notifications needs Format5.
+	Notifications []NotificationRule `cbor:"930,keyasint,omitempty"`
+	// Inventories are sorted by ID.
+	Inventories []Inventory `cbor:"1012,keyasint,omitempty"`
 }
 
 // SumDocumentSizes returns the bytes of all of the bucket's documents.
@@ -76,6 +83,8 @@ type LifecycleRule struct {
 	NoncurrentDays          int   `cbor:"10,keyasint,omitempty"`
 	NewerNoncurrentVersions int   `cbor:"11,keyasint,omitempty"`
 	AbortUploadDays         int   `cbor:"12,keyasint,omitempty"`
+	// Transitions need Format5.
+	Transitions []Transition `cbor:"876,keyasint,omitempty"`
 }
 
 // InternalBucketPrefix begins the name of a bucket in which the admin commands keep their own records.

@@ -64,7 +64,14 @@ const (
 	CodeAccessDenied              Code = "AccessDenied"
 	CodeACLNotSupported           Code = "AccessControlListNotSupported"
 	CodeACLConflictsWithOwnership Code = "InvalidBucketAclWithObjectOwnership"
+	CodeInvalidBucketState        Code = "InvalidBucketState"
+	CodeNoSuchConfiguration       Code = "NoSuchConfiguration"
+	CodeTooManyConfigurations     Code = "TooManyConfigurations"
+	CodeQuotaExceeded             Code = "QuotaExceeded"
 )
+
+// CodeObjectLocked is a refusal by Object Lock. An S3 client receives it as CodeAccessDenied.
+const CodeObjectLocked Code = "ObjectLocked"
 
 // Error is a classified error that can cross a process boundary.
 type Error struct {
@@ -95,6 +102,12 @@ func CodeOf(err error) Code {
 		return classified.Code
 	}
 	return CodeInternal
+}
+
+// IsTransient reports whether the request that failed with err may succeed if it is repeated.
+func IsTransient(err error) bool {
+	code := CodeOf(err)
+	return code == CodeUnavailable || code == CodeOverloaded || code == CodeOutcomeUnknown
 }
 
 // ClassifyError returns err, which may be nil, in the form that crosses a process boundary: its

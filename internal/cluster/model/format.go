@@ -27,7 +27,7 @@ const (
 
 const (
 	// Release is the version in CHANGELOG.md.
-	Release = "0.5.0-dev"
+	Release = "0.5.0"
 	// PreviousRelease has OldestServedFormat. It is the only one that runs beside Release without naming itself.
 	PreviousRelease = "0.4.0"
 )

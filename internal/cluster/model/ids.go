@@ -1,5 +1,3 @@
-// Package model defines the identifiers, records and error classes that every layer shares.
-// It performs no I/O and imports no other package of this module.
 package model
 
 import (
@@ -92,7 +90,7 @@ func (id BlobID) GetGeneration() Generation {
 // Partition returns the partition that contains the ID's ring position, or the slot of a fragment.
 func (id BlobID) Partition(partitionCount int) PartitionID {
 	if id.IsFragment() {
-		return id.getSlotPartition()
+		return id.GetSlotPartition()
 	}
 	return PartitionID(int(binary.BigEndian.Uint16(id[4:])) * partitionCount / MaxPartitionCount)
 }

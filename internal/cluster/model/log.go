@@ -14,6 +14,16 @@ type LogEntry struct {
 	Proposal []byte
 }
 
+// EstimateEncodedSize returns at least the size of the CBOR array of entries.
+func EstimateEncodedSize(entries []LogEntry) int {
+	const maxOverheadBytes = 32
+	size := maxOverheadBytes
+	for _, entry := range entries {
+		size += maxOverheadBytes + len(entry.Proposal)
+	}
+	return size
+}
+
 // AppliedPosition is the part of the Raft log that a state machine has applied.
 type AppliedPosition struct {
 	Index LogIndex `cbor:"1,keyasint,omitempty"`

@@ -46,6 +46,7 @@ type Object struct {
 	// PromotedAt, unless zero, is when the removal of a newer version last made this one current. It needs Format4.
 	PromotedAt     int64
 	IsDeleteMarker bool
+	StorageClass   StorageClass
 	Size           int64
 	// MD5 is the digest of the body or, for a multipart object, of its parts' digests.
 	MD5 [16]byte
@@ -64,10 +65,18 @@ type Object struct {
 	History *AttributeHistory
 	// FirstVersion is zero unless the version got its blobs from another one in Format4. See GetFirstVersion.
 	FirstVersion VersionID
+	// Lock belongs to this version alone. No copy, undo or restore passes it on.
+	Lock ObjectLock
 }
 
 // GetFirstVersion returns the version for which the content was uploaded.
 func (o *Object) GetFirstVersion() VersionID { return cmp.Or(o.FirstVersion, o.Version) }
+
+// CanShareBlobs reports whether a copy of o in class may have its blobs. An empty object has no bytes to save, and
+// blobs that may be in stripes never return to replicas.
+func (o *Object) CanShareBlobs(class StorageClass) bool {
+	return o.Size > 0 && (class.IsCoded() || !o.StorageClass.IsCoded())
+}
 
 // VersionOrigin records how a version became the newest, which the remaining versions of its key do not show
 // once one has been removed.
@@ -138,6 +147,11 @@ const (
 	ChecksumSHA256
 )
 
+// GetName returns the algorithm's name in S3, which is empty for ChecksumNone.
+func (a ChecksumAlgorithm) GetName() string {
+	return [...]string{"", "CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256"}[a]
+}
+
 // Checksum is the S3 checksum that a client sent or asked for.
 type Checksum struct {
 	Algorithm ChecksumAlgorithm `cbor:"1,keyasint,omitempty"`
@@ -177,6 +191,15 @@ type Upload struct {
 	IfAbsent bool   `cbor:"111,keyasint,omitempty"`
 	// IsSealed means that every blob of Completed is sealed.
 	IsSealed bool `cbor:"112,keyasint,omitempty"`
+
+	// StorageClass is that of the completed object.
+	StorageClass StorageClass `cbor:"870,keyasint,omitempty"`
+	// Lock is what the client has asked for the completed object.
+	Lock ObjectLock `cbor:"1010,keyasint,omitzero"`
+	// IsCounted means that the bucket's usage includes this multipart upload, with CountedBytes for its parts and
+	// staged blobs. The index sets both from Format5.
+	IsCounted    bool  `cbor:"1011,keyasint,omitempty"`
+	CountedBytes int64 `cbor:"1012,keyasint,omitempty"`
 }
 
 // Part is one uploaded part of a multipart upload.

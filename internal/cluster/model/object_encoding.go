@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// The first byte of an encoded manifest is its format. docs/formats.md gives the layouts.
+// The first byte of an encoded manifest is its format. The package comment gives the layouts.
 const (
 	unsealedManifestFormat = 1
 	// sealedManifestFormat has a Seal after each blob.
@@ -35,6 +35,8 @@ const (
 	flagFirstVersion
 	flagHiddenDate
 	flagTimeOffset
+	flagStorageClass
+	flagLock
 	flagLimit
 )
 
@@ -46,10 +48,22 @@ var commonStrings = [...]string{
 	"binary/octet-stream", "application/octet-stream", "application/json", "text/plain", "inline", "gzip",
 }
 
+// commonIndexesBySize has the indexes of the commonStrings of each size.
+var commonIndexesBySize = func() (indexes [32][]byte) {
+	for index, value := range commonStrings {
+		indexes[len(value)] = append(indexes[len(value)], byte(index))
+	}
+	return indexes
+}()
+
 // MarshalBinary encodes the key and the manifest. It is the form of an Object in every message.
 func (o *Object) MarshalBinary() ([]byte, error) {
 	const typicalManifestSize = 128
-	data := make([]byte, 0, len(o.Key)+typicalManifestSize)
+	return o.AppendBinary(make([]byte, 0, len(o.Key)+typicalManifestSize))
+}
+
+// AppendBinary appends the result of MarshalBinary to data.
+func (o *Object) AppendBinary(data []byte) ([]byte, error) {
 	return o.AppendManifest(appendBytes(data, o.Key)), nil
 }
 
@@ -81,6 +95,12 @@ func (o *Object) AppendManifest(data []byte) []byte {
 	}
 	if flags&flagTimeOffset != 0 {
 		data = binary.AppendUvarint(data, uint64(o.Origin.TimeOffset))
+	}
+	if flags&flagStorageClass != 0 {
+		data = append(data, byte(o.StorageClass))
+	}
+	if flags&flagLock != 0 {
+		data = o.Lock.appendEncoding(data)
 	}
 	if flags&flagHistory != 0 {
 		data = o.History.appendEncoding(data)
@@ -172,11 +192,13 @@ func (o *Object) computeFlags() (flags uint64) {
 	setFlag(flagFirstVersion, o.FirstVersion != 0)
 	setFlag(flagHiddenDate, o.HiddenDate != 0)
 	setFlag(flagTimeOffset, o.Origin.TimeOffset != 0)
+	setFlag(flagStorageClass, o.StorageClass != ClassStandard)
+	setFlag(flagLock, o.Lock != ObjectLock{})
 	return flags
 }
 
-// DecodeSummary decodes the leading fields of a manifest, from Version to PartCount, Origin and History. Its cost
-// does not depend on the number of blobs or headers.
+// DecodeSummary decodes the leading fields of a manifest, from Version to PartCount, Origin, Lock and History.
+// Its cost does not depend on the number of blobs or headers.
 func (o *Object) DecodeSummary(key string, data []byte) error {
 	reader := fieldReader{data: data}
 	o.readSummary(key, &reader)
@@ -210,6 +232,12 @@ func (o *Object) readSummary(key string, reader *fieldReader) (format byte, flag
 	if flags&flagTimeOffset != 0 {
 		o.Origin.TimeOffset = int64(reader.readUvarint())
 	}
+	if flags&flagStorageClass != 0 {
+		o.StorageClass = StorageClass(reader.readBounded(uint64(storageClassLimit - 1)))
+	}
+	if flags&flagLock != 0 {
+		o.Lock = reader.readObjectLock()
+	}
 	if flags&flagHistory != 0 {
 		o.History = reader.readAttributeHistory()
 	}
@@ -218,6 +246,15 @@ func (o *Object) readSummary(key string, reader *fieldReader) (format byte, flag
 
 // DecodeManifest decodes the output of AppendManifest and keeps no reference to data.
 func (o *Object) DecodeManifest(key string, data []byte) error {
+	return o.decodeFields(key, data, true)
+}
+
+// DecodeWithoutHeaders is DecodeManifest without Attributes.Headers, which take most of its time.
+func (o *Object) DecodeWithoutHeaders(key string, data []byte) error {
+	return o.decodeFields(key, data, false)
+}
+
+func (o *Object) decodeFields(key string, data []byte, includesHeaders bool) error {
 	const minPartSize, minBlobSize = 3, 21
 	reader := fieldReader{data: data}
 	format, flags := o.readSummary(key, &reader)
@@ -238,8 +275,10 @@ func (o *Object) DecodeManifest(key string, data []byte) error {
 		o.Checksum.Algorithm = ChecksumAlgorithm(reader.readFixed(1)[0])
 		o.Checksum.Value = slices.Clone(reader.readBytes())
 	}
-	if flags&flagHeaders != 0 {
+	if flags&flagHeaders != 0 && includesHeaders {
 		o.Attributes.Headers = reader.readPairs()
+	} else if flags&flagHeaders != 0 {
+		reader.skipPairs()
 	}
 	if flags&flagTags != 0 {
 		o.Attributes.Tags = reader.readPairs()
@@ -281,8 +320,12 @@ func appendPairs(data []byte, pairs []Pair) []byte {
 }
 
 func appendHeaderString(data []byte, value string) []byte {
-	if index := slices.Index(commonStrings[:], value); index >= 0 {
-		return append(data, byte(index))
+	if len(value) < len(commonIndexesBySize) {
+		for _, index := range commonIndexesBySize[len(value)] {
+			if commonStrings[index] == value {
+				return append(data, index)
+			}
+		}
 	}
 	return append(binary.AppendUvarint(data, uint64(len(commonStrings)+len(value))), value...)
 }
@@ -340,19 +383,32 @@ func (r *fieldReader) readBytes() []byte {
 	return r.readFixed(int(size))
 }
 
-func (r *fieldReader) readHeaderString() string {
-	code := int(r.readBounded(uint64(len(commonStrings) + len(r.data))))
-	if code < len(commonStrings) {
-		return commonStrings[code]
-	}
-	return string(r.readFixed(code - len(commonStrings)))
-}
-
+// readPairs allocates one string for all names and values.
 func (r *fieldReader) readPairs() []Pair {
 	const minPairSize = 2
-	return readList(r, minPairSize, func() Pair {
-		return Pair{Name: r.readHeaderString(), Value: r.readHeaderString()}
-	})
+	after := *r
+	after.skipPairs()
+	if after.err != nil {
+		r.setError(after.err)
+		return nil
+	}
+	text := string(r.data[:len(r.data)-len(after.data)])
+	readString := func() string {
+		code := int(r.readUvarint())
+		if code < len(commonStrings) {
+			return commonStrings[code]
+		}
+		start := len(text) + len(after.data) - len(r.data)
+		return text[start : start+len(r.readFixed(code-len(commonStrings)))]
+	}
+	return readList(r, minPairSize, func() Pair { return Pair{Name: readString(), Value: readString()} })
+}
+
+func (r *fieldReader) skipPairs() {
+	for range 2 * r.readBounded(uint64(len(r.data))) {
+		code := int(r.readBounded(uint64(len(commonStrings) + len(r.data))))
+		r.readFixed(max(0, code-len(commonStrings)))
+	}
 }
 
 // readList reads a count and that many elements. minElementSize bounds the allocation by the input.

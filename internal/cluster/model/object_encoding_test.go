@@ -16,6 +16,10 @@ func listSampleObjects() []Object {
 		}},
 		{Key: "partly sealed", Size: 1, Blobs: []BlobRef{blob, blob}, Seals: Seals{{}, {Key: 7, Salt: [16]byte{8}}}},
 		{Key: "overwritten", SharesDate: true},
+		{Key: "held", Lock: ObjectLock{LegalHold: LegalHoldOn}},
+		{Key: "retained", Lock: ObjectLock{
+			Retention: Retention{Mode: RetentionCompliance, RetainUntil: 1_900_000_000_000, EndUptime: 86_400_000},
+		}},
 		{Key: "linked", FirstVersion: 7},
 		{Key: "after a fast clock", HiddenDate: 1_760_000_000, Origin: VersionOrigin{TimeOffset: 3000}},
 		{Key: "promoted", ModifiedAt: 1_750_000_000_000, PromotedAt: 1_760_000_000_000},
@@ -29,7 +33,7 @@ func listSampleObjects() []Object {
 			}, Blobs: []BlobRef{blob},
 		},
 		{
-			Key: "\x00\xff", Size: 4_000_000, PartCount: 2, Checksum: Checksum{
+			Key: "\x00\xff", StorageClass: ClassGlacierIR, Size: 4_000_000, PartCount: 2, Checksum: Checksum{
 				Algorithm: ChecksumSHA1, IsComposite: true,
 			},
 			Attributes: Attributes{
@@ -47,6 +51,9 @@ func requireRoundTrip(t *testing.T, object Object) []byte {
 	require.NoError(t, err)
 	var decoded Object
 	require.NoError(t, decoded.UnmarshalBinary(encoded))
+	require.Equal(t, object, decoded)
+	require.NoError(t, decoded.DecodeWithoutHeaders(object.Key, object.AppendManifest(nil)))
+	object.Attributes.Headers = nil
 	require.Equal(t, object, decoded)
 	return encoded
 }

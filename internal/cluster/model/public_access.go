@@ -35,14 +35,14 @@ func (b *Bucket) CheckNewDocument(kind DocumentKind, document []byte) error {
 	case kind == DocumentACL:
 		// Only a public bucket has an ACL document.
 		return b.CheckNewACL(len(document) > 0)
-	case kind == DocumentPolicy && len(document) > 0:
-		// Every policy that the store accepts is public.
-		return b.checkNotBlocked("BlockPublicPolicy")
 	case kind == DocumentOwnership && string(document) == BucketOwnerEnforced && b.Documents[DocumentACL] != nil:
 		return Errorf(CodeACLConflictsWithOwnership, "%s needs the bucket ACL private", BucketOwnerEnforced)
 	}
 	return nil
 }
+
+// CheckNewPublicPolicy refuses a policy that grants anything to everyone, if the bucket's settings forbid that.
+func (b *Bucket) CheckNewPublicPolicy() error { return b.checkNotBlocked("BlockPublicPolicy") }
 
 // IgnoresACLs reports whether the public ACLs of the bucket and of its objects grant nothing.
 func (b *Bucket) IgnoresACLs() bool {

@@ -75,13 +75,14 @@ func NewStripeID(generation Generation, group GroupID, random [8]byte) BlobID {
 // IsFragment reports whether the ID belongs to a stripe.
 func (id BlobID) IsFragment() bool { return binary.BigEndian.Uint32(id[:])&fragmentBit != 0 }
 
-func (id BlobID) getSlotPartition() PartitionID {
+// GetSlotPartition returns the slot of a fragment.
+func (id BlobID) GetSlotPartition() PartitionID {
 	return FirstSlotPartition + PartitionID(binary.BigEndian.Uint32(id[4:])%(MaxGroupCount*GroupStride))
 }
 
 // GetGroup returns the stripe group of a fragment.
 func (id BlobID) GetGroup() GroupID {
-	group, _ := id.getSlotPartition().LocateSlot()
+	group, _ := id.GetSlotPartition().LocateSlot()
 	return group
 }
 
@@ -154,6 +155,12 @@ func (s *Stripe) getRotation() int {
 // GetShard returns the shard that lies in a slot of the stripe's group.
 func (s *Stripe) GetShard(slot int) int {
 	return (slot + s.Code.GetSlotCount() - s.getRotation()) % s.Code.GetSlotCount()
+}
+
+// FindShard returns the shard of one of the stripe's fragments.
+func (s *Stripe) FindShard(fragment BlobID) int {
+	_, slot := fragment.GetSlotPartition().LocateSlot()
+	return s.GetShard(slot)
 }
 
 // GetFragment returns the blob that stores a shard. Its size is zero for a data shard without a member.

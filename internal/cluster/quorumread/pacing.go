@@ -10,7 +10,7 @@ const (
 	// many gateways share maxRoundsPerSecond and maxCommitsPerSecond, and send larger batches.
 	// journal/quorum-reads.md has the measurements.
 	maxRoundsPerSecond  = 8000
-	maxCommitsPerSecond = 2000
+	maxCommitsPerSecond = 4000
 	// Fewer than minPacedClients are not paced: their intervals would be below a timer's resolution.
 	minPacedClients = 8
 	// maxPacedClients bounds the latency that pacing adds.

@@ -13,7 +13,7 @@ func TestManyGatewaysShareOneRateOfRounds(t *testing.T) {
 	for call := range uint64(1000) {
 		clientCount = counter.RecordClient(now, call%40)
 	}
-	require.Equal(t, Pacing{RoundInterval: 5 * time.Millisecond, CommitInterval: 20 * time.Millisecond},
+	require.Equal(t, Pacing{RoundInterval: 5 * time.Millisecond, CommitInterval: 10 * time.Millisecond},
 		ComputePacing(clientCount))
 	require.Equal(t, 40, counter.RecordClient(now.Add(clientCountInterval), 1))
 	require.Zero(t, ComputePacing(counter.RecordClient(now.Add(2*clientCountInterval), 1)))

@@ -36,7 +36,7 @@ func TestLeaderTakesTheShareThatItsFollowersLack(t *testing.T) {
 func TestKeysFollowTheSharesAndOnlyTheShedOnesMove(t *testing.T) {
 	before, after := buildMembers(0, 1, 1, 1, 1), buildMembers(0, 1, 1, 1, 0.25)
 	var slotCounts [5]float64
-	for slot := range Slot(slotCount) {
+	for slot := range Slot(lowSlotCount) {
 		previous, current := selectMember(before, slot), selectMember(after, slot)
 		if previous != current && previous != 4 {
 			t.Fatalf("slot %d moved from member %d to member %d", slot, previous, current)
@@ -44,7 +44,7 @@ func TestKeysFollowTheSharesAndOnlyTheShedOnesMove(t *testing.T) {
 		slotCounts[current]++
 	}
 	for index, member := range after {
-		require.InDelta(t, member.Share/3.25, slotCounts[index]/slotCount, 0.01)
+		require.InDelta(t, member.Share/3.25, slotCounts[index]/lowSlotCount, 0.01)
 	}
 	require.Equal(t, 1, selectMember(buildMembers(0, 1e-12, 0), 0))
 }

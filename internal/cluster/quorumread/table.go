@@ -9,22 +9,27 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// slotCount is part of the protocol. With 200 writes in flight, one lookup in 1,300 shares a slot
-// with one of them, and so needs ReadIndex.
-const slotCount = 1 << 18
+// A key has an element in each of two tables, by the low and by the high bits of its Slot. Both bound its last change,
+// so the lower one does. A lookup needs ReadIndex if both belong to writes in flight: with 2,000 of those, one lookup
+// in 4,000 does, and with the first table alone one in 130.
+const (
+	lowSlotCount  = 1 << 18
+	highSlotShift = 16
+)
 
-// Slot is the hash of an object key.
+// Slot is the hash of an object key. Release 0.4.0 sends and reads only the part below lowSlotCount.
 type Slot uint32
 
 // ComputeSlot ignores the bucket, which commands name by ID and lookups by name.
-func ComputeSlot(key string) Slot { return Slot(xxhash.Sum64String(key) % slotCount) }
+func ComputeSlot(key string) Slot { return Slot(xxhash.Sum64String(key)) }
 
 // ChangeTable bounds from above the log index of the last change to each key. It has one writer at a
 // time and any number of readers. No value ever decreases, not even when its entry is overwritten.
 type ChangeTable struct {
 	// globalChange is the last entry that can change every key.
 	globalChange atomic.Uint64
-	keyChanges   [slotCount]atomic.Uint64
+	lowChanges   [lowSlotCount]atomic.Uint64
+	highChanges  [1 << (32 - highSlotShift)]atomic.Uint64
 	// These tell a member which entry of its own view must be stored before it answers (package commit).
 	configChange, clientChange, controlChange, settingsChange atomic.Uint64
 	recentKeys                                                recentKeys
@@ -50,7 +55,9 @@ func (t *ChangeTable) RecordEffects(index uint64, effects []indexcmd.Effect) {
 		case effect.IsGlobal:
 			t.RecordGlobalChange(index)
 		case effect.Key != "":
-			raiseIndex(&t.keyChanges[ComputeSlot(effect.Key)], index)
+			slot := ComputeSlot(effect.Key)
+			raiseIndex(&t.lowChanges[slot%lowSlotCount], index)
+			raiseIndex(&t.highChanges[slot>>highSlotShift], index)
 			target := indexcmd.ObjectKey{Bucket: effect.Bucket, Key: effect.Key}
 			t.recentKeys.recordChange(keyChange{model.LogIndex(index), target})
 			raiseIndex(&t.clientChange, index)
@@ -67,7 +74,15 @@ func (t *ChangeTable) RecordEffects(index uint64, effects []indexcmd.Effect) {
 
 // FindKeyChange bounds the last entry that can change a lookup of key.
 func (t *ChangeTable) FindKeyChange(key string) model.LogIndex {
-	return max(t.GetConfigChange(), model.LogIndex(t.keyChanges[ComputeSlot(key)].Load()))
+	return max(t.GetConfigChange(), t.findSlotChange(ComputeSlot(key)))
+}
+
+func (t *ChangeTable) findSlotChange(slot Slot) model.LogIndex {
+	index := t.lowChanges[slot%lowSlotCount].Load()
+	if slot >= lowSlotCount {
+		index = min(index, t.highChanges[slot>>highSlotShift].Load())
+	}
+	return model.LogIndex(index)
 }
 
 // GetConfigChange bounds the last change to a bucket, an access key or anything else that every lookup reads.
@@ -92,7 +107,7 @@ func (t *ChangeTable) FindChanges(
 ) (baseIndex model.LogIndex, changes []Change) {
 	baseIndex = max(model.LogIndex(t.globalChange.Load()), knownIndex)
 	for position, slot := range slots {
-		if index := model.LogIndex(t.keyChanges[slot%slotCount].Load()); index > baseIndex {
+		if index := t.findSlotChange(slot); index > baseIndex {
 			changes = append(changes, Change{Position: position, Index: index})
 		}
 	}

@@ -17,7 +17,8 @@ type SealedEntries struct {
 
 // SealEntries encrypts entries under key, which must be durable on the log nodes (invariant I11).
 func SealEntries(key *model.DataKey, entries []model.LogEntry) SealedEntries {
-	content := codec.Marshal(entries)
+	content := make([]byte, 0, model.ComputeSealedSize(model.EstimateEncodedSize(entries)))
+	content = codec.AppendEncoding(content, entries)
 	cipher := seal.GenerateCipher(key, len(content))
 	content = slices.Grow(content, model.ComputeSealedSize(len(content))-len(content))
 	return SealedEntries{Seal: cipher.GetSeal(), Ciphertext: cipher.Seal(content)}

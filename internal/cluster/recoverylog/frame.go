@@ -1,9 +1,3 @@
-// Package recoverylog defines the copy of the committed Raft log that the data nodes keep, from which a restore
-// rebuilds the exact index.
-//
-// The leader appends each run of committed entries as a Frame to the tail files of a few data nodes, the log nodes.
-// No response depends on an entry until a write quorum of them has synced it (invariant I8). Older entries move
-// into segments, which are ordinary objects and lead back to a checkpoint of the index.
 package recoverylog
 
 import (

@@ -1,6 +1,9 @@
 package recoverylog
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // Position is the part of a FrameHeader that orders it.
 type Position struct {
@@ -19,4 +22,10 @@ func (h *FrameHeader) Outranks(other *FrameHeader) bool {
 // Compare orders positions by epoch, and then by index.
 func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Index, other.Index))
+}
+
+// ListVoters returns the addresses in Members that are not in Learners.
+func (h *FrameHeader) ListVoters() []string {
+	isLearner := func(address string) bool { return slices.Contains(h.Learners, address) }
+	return slices.DeleteFunc(slices.Clone(h.Members), isLearner)
 }

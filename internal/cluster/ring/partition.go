@@ -60,7 +60,11 @@ func (p *Partition) IsHolder(node model.NodeID) bool {
 
 // ListHolders returns the owners followed by the former owners.
 func (p *Partition) ListHolders() []model.NodeID {
-	holders := make([]model.NodeID, 0, len(p.Owners)+len(p.FormerOwners))
+	return p.AppendHolders(make([]model.NodeID, 0, len(p.Owners)+len(p.FormerOwners)))
+}
+
+// AppendHolders appends the result of ListHolders to holders.
+func (p *Partition) AppendHolders(holders []model.NodeID) []model.NodeID {
 	for _, owner := range p.Owners {
 		holders = append(holders, owner.Node)
 	}

@@ -152,3 +152,21 @@ func (m *Map) countDamagedGroups() (incompleteCount, unreadableCount int) {
 	}
 	return incompleteCount, unreadableCount
 }
+
+// CountToleratedOwners returns the number of its owners whose loss a new stripe of the group survives.
+func (m *Map) CountToleratedOwners(group Group) int {
+	var paths []DomainPath
+	for _, slot := range group.Slots {
+		for _, owner := range slot.Owners {
+			paths = append(paths, getUnlabelledPath(owner.Node))
+		}
+	}
+	return countToleratedLosses(listFragmentCounts(nil, paths, LevelNode), int(group.Code.ParityCount))
+}
+
+// IsGroupAtRisk reports whether the verified fragments survive fewer node failures than N replicas. A repair may give
+// one node several slots, so a slot's verified copy alone does not make an older copy surplus (invariant I5).
+func (m *Map) IsGroupAtRisk(group Group) bool {
+	redundancy := m.MeasureGroupRedundancy(group)
+	return redundancy.SpareCount < 0 || redundancy.ToleratedCounts[LevelNode] < m.GetReplicaCount()-1
+}

@@ -31,10 +31,11 @@ func (m *Map) UsesZones() bool {
 // DelaysZones reports whether the node has no zone, and may hold vnodes now or after its return.
 func (n *Node) DelaysZones() bool { return n.Zone == "" && !n.NeedsZone && !n.IsRemoved() }
 
-// LacksZone reports whether the record of a running process has yet to store the zone that the process states,
-// because it registered before format 5.
-func (n *Node) LacksZone(registration *Registration, format model.Format) bool {
-	return registration.Zone != "" && registration.Zone != n.Zone && format >= model.Format5
+// LacksFormat5Fields reports whether the record of a running process has yet to store the zone or the flash cache that
+// the process states, because it registered before format 5.
+func (n *Node) LacksFormat5Fields(registration *Registration, format model.Format) bool {
+	lacksZone := registration.Zone != "" && registration.Zone != n.Zone
+	return (lacksZone || registration.HasFlash != n.HasFlash) && format >= model.Format5
 }
 
 func (n *Node) getRackInEffect(usesZones bool) string {
@@ -44,15 +45,19 @@ func (n *Node) getRackInEffect(usesZones bool) string {
 	return n.Rack
 }
 
-// setZone gives a node that editNode returned the zone of its registration. The caller replaces Rack afterwards.
-func (b *mapBuilder) setZone(node *Node, registration *Registration) {
-	if registration.Zone == "" || b.environment.Format < model.Format5 {
+// setFormat5Fields gives a node that editNode returned the flash cache and the zone of its registration. The caller
+// replaces Rack afterwards.
+func (b *mapBuilder) setFormat5Fields(node *Node, registration *Registration) {
+	if b.environment.Format < model.Format5 {
+		return
+	}
+	if node.HasFlash = registration.HasFlash; registration.Zone == "" {
 		return
 	}
 	if node.Zone == "" && node.Incarnation > 0 {
 		node.RackBeforeZones = new(node.Rack)
 	}
-	node.Zone, node.HasFlash, node.NeedsZone = registration.Zone, registration.HasFlash, false
+	node.Zone, node.NeedsZone = registration.Zone, false
 }
 
 // requireZone sets NeedsZone for a node that editNode returned, and that joins or returns to the members.

@@ -176,7 +176,7 @@ func (i *identity) authenticate(
 func explainHandshakeError(err error) error {
 	// Package tls has no type for an alert from the peer.
 	if strings.HasSuffix(err.Error(), "no application protocol") {
-		return fmt.Errorf("the peer runs a release that cannot run beside this one; see docs/deploy.md: %w", err)
+		return fmt.Errorf("the peer runs a release that cannot run beside this one; see docs/upgrade.md: %w", err)
 	}
 	return fmt.Errorf("TLS handshake (do both ends have the same cluster secret?): %w", err)
 }

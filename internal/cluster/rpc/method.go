@@ -1,11 +1,3 @@
-// Package rpc is the transport between nodes: typed calls, multiplexed as frames over mutual TLS.
-//
-// A failed call has one of three kinds of error: the one that the handler returned, with its
-// class; model.CodeUnavailable or model.CodeOverloaded, if no handler ran or will run; and
-// model.CodeOutcomeUnknown otherwise. The package never sends a request twice.
-//
-// A function that takes a payload adds its own reference, so the caller may release it at once.
-// A function that is given a payload, which may be nil, owns that reference.
 package rpc
 
 import (

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/base/stack"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc/stream"
@@ -113,7 +114,12 @@ func (s *Server) SetRefusalObserver(onRefusal func(method string, refusal error)
 
 // Go runs the part of a handler that may block, on a goroutine for which Close waits. Only a function
 // given to HandleInline may call it.
-func (s *Server) Go(function func()) { s.goroutines.Go(function) }
+func (s *Server) Go(function func()) {
+	s.goroutines.Go(func() {
+		stack.Grow()
+		function()
+	})
+}
 
 // Serve accepts connections until the server is closed, and then closes listener and returns nil.
 func (s *Server) Serve(listener net.Listener) error {

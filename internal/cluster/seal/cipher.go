@@ -1,18 +1,3 @@
-// Package seal encrypts and authenticates blobs, their descriptors and data keys. It performs no I/O.
-//
-// A blob is sealed with the STREAM construction (Hoang, Reyhanitabar, Rogaway and Vizár, CRYPTO
-// 2015) over AES-256-GCM, as in Tink's AES-GCM-HKDF streaming AEAD:
-//
-//	blob key = HKDF-SHA-256(secret: data key, salt: 16 random bytes, info: "photostore blob key 1")
-//	nonce    = 7 zero bytes, the block's index (4 bytes, big-endian), its kind (1 byte)
-//	blob     = block 0, block 1, ...    each is up to 65,520 bytes of ciphertext and a 16-byte tag
-//
-// A blob key seals one content and one descriptor, so no nonce repeats. The manifest pins the salt,
-// the nonce pins a block's index, and the kind marks the last block. A block that opens is therefore
-// the block that the gateway wrote at that position of that blob, and a range needs no other check.
-//
-// For example, 100,000 bytes of content become blocks of 65,536 and 34,496 bytes. A read of content
-// bytes 70,000 to 70,099 fetches the second block, opens it, and takes its bytes 4,480 to 4,579.
 package seal
 
 import (
@@ -94,8 +79,16 @@ func (c *Cipher) buildBlockNonce(index int) []byte {
 // SealBlock encrypts the content of the block at index where it is, and appends the tag. The
 // capacity of content must have room for the tag.
 func (c *Cipher) SealBlock(index int, content []byte) []byte {
-	return c.aead.Seal(content[:0:len(content)+model.SealTagSize], c.buildBlockNonce(index), content, nil)
+	return c.SealBlockInto(content, index, content)
 }
+
+// SealBlockInto is SealBlock with the result in the memory of target, whose capacity must have room for it.
+func (c *Cipher) SealBlockInto(target []byte, index int, content []byte) []byte {
+	return c.aead.Seal(target[:0:len(content)+model.SealTagSize], c.buildBlockNonce(index), content, nil)
+}
+
+// Clone returns a cipher with which another goroutine may seal other blocks of the same blob.
+func (c *Cipher) Clone() *Cipher { return new(*c) }
 
 // OpenBlock verifies and decrypts the block at index where it is, and returns its content. A caller
 // that receives each block directly behind the previous block's content never moves a byte.

@@ -25,7 +25,7 @@ func generateContent(size int) []byte {
 	return content
 }
 
-// The digests were computed from docs/formats.md with OpenSSL, through Python's cryptography package.
+// The digests were computed from the package comment with OpenSSL, through Python's cryptography package.
 func TestSealedBytesMatchAnIndependentImplementation(t *testing.T) {
 	seal := model.Seal{Key: testKey.ID, Salt: [16]byte(bytes.Repeat([]byte{2}, 16))}
 	for size, expected := range map[int]string{

@@ -13,10 +13,14 @@ type Tail struct {
 	// PromisedEpoch is the lowest epoch that the file accepts. Lineage is that of its newest frame, or nil.
 	PromisedEpoch recoverylog.Epoch `json:"-" cbor:"PromisedEpoch,omitempty"`
 	Lineage       *model.Lineage    `json:"-" cbor:"Lineage,omitempty"`
+	// DroppedIndex, unless zero, ends the last frame that the file has given up before it knew of a segment for it.
+	DroppedIndex uint64 `json:"-" cbor:"DroppedIndex,omitempty"`
 	// HasLogDirectory means that the file is in --log-dir.
 	HasLogDirectory bool `json:"log_dir"`
 	// Error, unless empty, is why the file takes no frames.
 	Error string `json:"error,omitempty"`
+	// LogDirectoryError, unless empty, is why the file has moved from --log-dir to the data disk.
+	LogDirectoryError string `json:"log_dir_error,omitempty"`
 }
 
 // LogNodes describes the data nodes that store the newest part of the recovery log.
@@ -27,6 +31,8 @@ type LogNodes struct {
 	FailureDomain string `json:"failure_domain"`
 	// IsChanging means that the set is about to be replaced.
 	IsChanging bool `json:"changing"`
+	// NeedsFormerNodes means that a restore would still read entries from the nodes of an earlier set.
+	NeedsFormerNodes bool `json:"needs_former_nodes"`
 	// WriteFailuresTolerated more nodes may fail while changes are acknowledged, and RestartFailuresTolerated while
 	// the metadata group can start unaided after a power loss. Each is -1 if too many have failed already.
 	WriteFailuresTolerated   int `json:"write_failures_tolerated"`

@@ -56,6 +56,8 @@ type Status struct {
 
 	// Groups is nil in a cluster without erasure coding.
 	Groups *GroupCounts `json:"stripe_groups,omitempty"`
+	// Coding is nil until an object has a coded storage class.
+	Coding *Coding `json:"erasure_coding,omitempty"`
 	// ReplicaChange is nil unless a change of ReplicaCount is unfinished.
 	ReplicaChange *ReplicaChange `json:"replica_change"`
 
@@ -80,6 +82,8 @@ type Status struct {
 	MetaNodes []MetaNodeStatus `json:"meta_nodes"`
 	Gateways  []GatewayStatus  `json:"gateways"`
 	Mirrors   []MirrorStatus   `json:"mirrors"`
+
+	EventDestinations []EventDestination `json:"event_destinations"`
 }
 
 // ServiceState says how one class of S3 requests is answered.
@@ -246,8 +250,9 @@ type DataNodeStatus struct {
 	// RecoveryBytes are the segments and checkpoints of the recovery log, which BlobCount and BlobBytes leave out.
 	RecoveryBytes int64 `json:"recovery_bytes"`
 
-	// Release is empty unless the node reports to the leader.
-	Release string `json:"release"`
+	// Release and MonitorAddress are empty unless the node reports to the leader.
+	Release        string `json:"release"`
+	MonitorAddress string `json:"monitor_address"`
 
 	ID           model.NodeID      `json:"id"`
 	Incarnation  model.Incarnation `json:"incarnation"`
@@ -310,8 +315,9 @@ type MetaNodeStatus struct {
 	// Role is "leader", "follower" or "learner".
 	Role string `json:"role"`
 	IsUp bool   `json:"up"`
-	// Release is empty unless the node reports to the leader.
-	Release string `json:"release"`
+	// Release and MonitorAddress are empty unless the node reports to the leader.
+	Release        string `json:"release"`
+	MonitorAddress string `json:"monitor_address"`
 	// Problem, unless empty, is why a member that may be up cannot be relied on.
 	Problem string `json:"problem,omitempty"`
 	// Slowness, unless empty, is the evidence that the member is lastingly slower than a majority.
@@ -325,12 +331,15 @@ type GatewayStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	IsUp    bool   `json:"up"`
-	// Release is empty unless the node reports to the leader.
-	Release string `json:"release"`
+	// Release and MonitorAddress are empty unless the node reports to the leader.
+	Release        string `json:"release"`
+	MonitorAddress string `json:"monitor_address"`
 	// Zone is empty while the gateway is down.
 	Zone string `json:"zone"`
 	// Traffic is zero while the gateway is down.
 	Traffic Traffic `json:"traffic"`
+	// BusiestKeys are the access keys with the most requests at this gateway, in descending order.
+	BusiestKeys []KeyTraffic `json:"busiest_keys,omitempty"`
 }
 
 // Preview is what the controller would move after a change, including moves planned before it.

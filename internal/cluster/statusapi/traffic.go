@@ -19,6 +19,15 @@ type RequestRates struct {
 	P99Milliseconds float64 `json:"p99_ms"`
 }
 
+// KeyTraffic describes the requests of one access key and its sessions in the last few seconds.
+type KeyTraffic struct {
+	// AccessKeyID may also be a role, "(anonymous)", "(unverified)" or "(other)".
+	AccessKeyID            string  `json:"access_key_id"`
+	RequestsPerSecond      float64 `json:"requests_per_second"`
+	ReceivedBytesPerSecond float64 `json:"received_bytes_per_second"`
+	SentBytesPerSecond     float64 `json:"sent_bytes_per_second"`
+}
+
 // AddGateway adds the rates of one gateway. Each percentile becomes that of the slowest gateway.
 func (t *Traffic) AddGateway(gateway Traffic) {
 	t.Reads.addGateway(gateway.Reads)

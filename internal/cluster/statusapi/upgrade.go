@@ -42,6 +42,8 @@ const (
 	BlockerOutdated BlockerCause = "outdated"
 	BlockerDown     BlockerCause = "down"
 	BlockerHold     BlockerCause = "hold"
+	// BlockerNoLog is a data node that cannot create its file of the recovery log.
+	BlockerNoLog BlockerCause = "no-log"
 )
 
 // Process is a running node and its release.

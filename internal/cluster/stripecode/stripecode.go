@@ -1,7 +1,3 @@
-// Package stripecode computes the parity of a stripe, and reconstructs its fragments. It performs no I/O.
-//
-// The code is the systematic Reed-Solomon code over GF(2^8) that github.com/klauspost/reedsolomon uses by default.
-// It is a stored format, which a test vector fixes. Each byte offset is coded by itself, so any range can be decoded.
 package stripecode
 
 import (
@@ -28,44 +24,63 @@ func getEncoder(code model.StripeCode) (reedsolomon.Encoder, error) {
 	return encoder, nil
 }
 
-// Encode returns the stripe of members, and the content of each shard's fragment. contents has the members' bytes.
-//
-// The members' other copies are deleted on the word of this result. So it checks the parity, and then the members, in
-// the very buffers that it has encoded.
+// Encode is EncodeInPlace on copies of contents, which has the members' bytes. It also returns the fragments.
 func Encode(
 	id model.BlobID, code model.StripeCode, members []model.BlobRef, contents [][]byte,
 ) (*model.Stripe, [][]byte, error) {
-	stripe := &model.Stripe{ID: id, Code: code, Members: members, ParityCRCs: make([]uint32, code.ParityCount)}
-	if err := stripe.Validate(); err != nil {
+	draft := &model.Stripe{ID: id, Code: code, Members: members, ParityCRCs: make([]uint32, code.ParityCount)}
+	if err := draft.Validate(); err != nil {
 		return nil, nil, err
 	}
 	if len(contents) != len(members) {
 		return nil, nil, fmt.Errorf("stripe %s has %d members, but %d contents", id, len(members), len(contents))
 	}
-	encoder, err := getEncoder(code)
+	shards := reedsolomon.AllocAligned(code.GetSlotCount(), int(draft.GetShardSize()))
+	for shard, content := range contents {
+		copy(shards[shard], content)
+	}
+	stripe, err := EncodeInPlace(id, code, members, shards)
 	if err != nil {
 		return nil, nil, err
 	}
-	shards := reedsolomon.AllocAligned(code.GetSlotCount(), int(stripe.GetShardSize()))
-	for shard, content := range contents {
-		copy(shards[shard][:members[shard].Size], content)
+	return stripe, shards, nil
+}
+
+// EncodeInPlace returns the stripe of members. shards has a buffer of the largest member's size for each shard, and
+// those of the members begin with their bytes. On return, each is cut to the content of its fragment.
+//
+// The members' other copies are deleted on the word of this result. So it checks the parity, and then the members, in
+// the very buffers that it has encoded.
+func EncodeInPlace(
+	id model.BlobID, code model.StripeCode, members []model.BlobRef, shards [][]byte,
+) (*model.Stripe, error) {
+	stripe := &model.Stripe{ID: id, Code: code, Members: members, ParityCRCs: make([]uint32, code.ParityCount)}
+	if err := stripe.Validate(); err != nil {
+		return nil, err
+	}
+	encoder, err := getEncoder(code)
+	if err != nil {
+		return nil, err
+	}
+	for shard, content := range shards[:code.DataCount] {
+		clear(content[stripe.GetFragment(shard).Size:])
 	}
 	if err := encoder.Encode(shards); err != nil {
-		return nil, nil, fmt.Errorf("encode stripe %s: %w", id, err)
+		return nil, fmt.Errorf("encode stripe %s: %w", id, err)
 	}
 	for parity, content := range shards[code.DataCount:] {
 		stripe.ParityCRCs[parity] = model.ComputeCRC(content)
 	}
 	if isConsistent, err := encoder.Verify(shards); err != nil || !isConsistent {
-		return nil, nil, model.Errorf(model.CodeBlobCorrupt, "the parity of stripe %s does not verify: %v", id, err)
+		return nil, model.Errorf(model.CodeBlobCorrupt, "the parity of stripe %s does not verify: %v", id, err)
 	}
 	for shard := range shards {
 		shards[shard] = shards[shard][:stripe.GetFragment(shard).Size]
 		if err := checkFragment(stripe, shard, shards[shard]); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	return stripe, shards, nil
+	return stripe, nil
 }
 
 func checkFragment(stripe *model.Stripe, shard int, content []byte) error {

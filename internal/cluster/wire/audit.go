@@ -28,6 +28,25 @@ var (
 	}
 )
 
+// MethodGetCollectionProgress tells fsck whether a data node's garbage collection has yet to reach a copy.
+var MethodGetCollectionProgress = rpc.Method[rpc.Empty, CollectionProgress]{
+	Name: "audit.collection", Lane: rpc.LaneBackground,
+}
+
+// CollectionProgress is the position of a data node's garbage collection. The deletions that it covers are visible.
+type CollectionProgress struct {
+	// The node has deleted the orphans of the generations below SweptFloor, and the blobs that left the index in the
+	// generations below DeletionCursor.
+	SweptFloor     model.Generation `cbor:"1,keyasint,omitempty"`
+	DeletionCursor model.Generation `cbor:"2,keyasint,omitempty"`
+	// HasUnscannedPartitions means that a partition awaits an audit, or the first attempt to drop it after a move.
+	HasUnscannedPartitions bool `cbor:"3,keyasint,omitempty"`
+	// ReadCount counts the reads of the index on which this process has collected garbage.
+	ReadCount uint64 `cbor:"4,keyasint,omitempty"`
+	// IsEnabled is false while collection is off, or while the disk needs a salvage.
+	IsEnabled bool `cbor:"5,keyasint,omitempty"`
+}
+
 // CopyState is the state of one node's copy of a blob.
 type CopyState uint8
 

@@ -123,26 +123,44 @@ type PutBlobResponse struct {
 	Ack model.Ack
 	// NeedsWriteSlots asks for writes with a PutBlobRequest.CommitDelay. It needs model.Format5.
 	NeedsWriteSlots bool
+	// HasFullLog means that the next writes may wait for space in the upload log. It answers only a request with
+	// MayUseUploadLog.
+	HasFullLog bool
 }
 
-// writeSlotsMarker follows the acknowledgement if NeedsWriteSlots is set.
-const writeSlotsMarker = 1
+// These are the bits of a byte that follows the acknowledgement unless it is zero.
+const (
+	writeSlotsFlag = 1 << iota
+	fullLogFlag
+)
 
 // AppendBinary implements encoding.BinaryAppender.
 func (r *PutBlobResponse) AppendBinary(data []byte) ([]byte, error) {
 	data = binary.BigEndian.AppendUint32(data, uint32(r.Ack.Node))
 	data = binary.BigEndian.AppendUint32(data, uint32(r.Ack.Incarnation))
+	var flags byte
 	if r.NeedsWriteSlots {
-		data = append(data, writeSlotsMarker)
+		flags |= writeSlotsFlag
+	}
+	if r.HasFullLog {
+		flags |= fullLogFlag
+	}
+	if flags != 0 {
+		data = append(data, flags)
 	}
 	return data, nil
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (r *PutBlobResponse) UnmarshalBinary(data []byte) error {
-	if r.NeedsWriteSlots = len(data) == 9 && data[8] == writeSlotsMarker; len(data) != 8 && !r.NeedsWriteSlots {
+	var flags byte
+	if len(data) == 9 && data[8] <= writeSlotsFlag|fullLogFlag {
+		flags = data[8]
+	}
+	if len(data) != 8 && flags == 0 {
 		return describeSizeError(r, data)
 	}
+	r.NeedsWriteSlots, r.HasFullLog = flags&writeSlotsFlag != 0, flags&fullLogFlag != 0
 	r.Ack.Node = model.NodeID(binary.BigEndian.Uint32(data))
 	r.Ack.Incarnation = model.Incarnation(binary.BigEndian.Uint32(data[4:]))
 	return nil

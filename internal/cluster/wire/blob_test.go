@@ -28,6 +28,7 @@ func TestBlobMessagesSurviveEncoding(t *testing.T) {
 			Ack: model.Ack{Node: 1, Incarnation: 2},
 		}: &PutBlobResponse{},
 		&PutBlobResponse{NeedsWriteSlots: true}: &PutBlobResponse{},
+		&PutBlobResponse{HasFullLog: true}:      &PutBlobResponse{},
 		&GetBlobRequest{
 			DiskID: 1, ID: model.BlobID{2, 15: 3}, CRC: 4, Offset: 5, Length: 6,
 		}: &GetBlobRequest{},

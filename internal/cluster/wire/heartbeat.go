@@ -44,6 +44,8 @@ type HeartbeatRequest struct {
 type NodeReport struct {
 	// Release is model.Release. model.PreviousRelease does not send it.
 	Release string `cbor:"560,keyasint,omitempty"`
+	// MonitorAddress serves /metrics. model.PreviousRelease does not send it.
+	MonitorAddress string `cbor:"1150,keyasint,omitempty"`
 	// BlobCount and BlobBytes cover the stored blobs that are not deleted.
 	BlobCount     int64 `cbor:"1,keyasint,omitempty"`
 	BlobBytes     int64 `cbor:"2,keyasint,omitempty"`
@@ -100,4 +102,6 @@ type HeartbeatReply struct {
 	// TailRelease is sent to a node that is no log node, once a segment covers every frame that it was sent as one.
 	// The node erases its frames, unless it has received a greater one meanwhile.
 	TailRelease *recoverylog.Position `cbor:"520,keyasint,omitempty"`
+	// HasCodingWork means that MethodClaimStripes is worth a call.
+	HasCodingWork bool `cbor:"820,keyasint,omitempty"`
 }

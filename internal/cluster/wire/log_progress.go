@@ -18,8 +18,9 @@ var (
 
 // These texts are part of each refusal by a group that waits for data nodes or for MethodConfirmLog.
 const (
-	RollbackCheckReason = "the restarted metadata group cannot rule out a rollback of its disks"
-	WriteQuorumReason   = "the recovery log cannot store changes"
+	RollbackCheckReason  = "the restarted metadata group cannot rule out a rollback of its disks"
+	MissingEntriesReason = "the restarted metadata group lacks changes that the recovery log holds"
+	WriteQuorumReason    = "the recovery log cannot store changes"
 )
 
 // LogProgress is what the leader of Term knows of the recovery log. No member writes it to a disk.

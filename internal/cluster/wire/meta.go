@@ -53,6 +53,8 @@ type CommitRequest struct {
 	AcceptsPending bool `cbor:"150,keyasint,omitempty"`
 	// IsInternal marks a batch of the leader itself, which is answered as soon as it is applied.
 	IsInternal bool `cbor:"500,keyasint,omitempty"`
+	// HasOnlyDeletes marks a batch whose clients have waited for no data disk yet.
+	HasOnlyDeletes bool `cbor:"1280,keyasint,omitempty"`
 }
 
 // CommitResponse carries an encoded BatchResult, and a state that includes the batch.

@@ -228,6 +228,9 @@ type OpenCheckpointRequest struct {
 	ResumedID CheckpointID `cbor:"1,keyasint,omitempty"`
 	// MustBeCurrent asks for a checkpoint that includes every acknowledged write.
 	MustBeCurrent bool `cbor:"2,keyasint,omitempty"`
+	// ReceiverID, unless zero, accepts the checkpoint of an earlier call with the same value if none of it has been
+	// read. A creation that outlasts the caller's timeout is then not repeated. MustBeCurrent needs zero.
+	ReceiverID uint64 `cbor:"1261,keyasint,omitempty"`
 }
 
 // Checkpoint describes a consistent copy of the index.
@@ -235,14 +238,14 @@ type Checkpoint struct {
 	ID       CheckpointID          `cbor:"1,keyasint"`
 	Position model.AppliedPosition `cbor:"2,keyasint"`
 	Files    []CheckpointFile      `cbor:"3,keyasint"`
-	// UnchangedNames lists, in order, the files that the evicted checkpoint of the request's ResumedID had too.
-	UnchangedNames []string `cbor:"791,keyasint,omitempty"`
 }
 
 // CheckpointFile is one file of a checkpoint.
 type CheckpointFile struct {
 	Name string `cbor:"1,keyasint" json:"name"`
 	Size int64  `cbor:"2,keyasint" json:"size"`
+	// TableModifiedAt is in nanoseconds since the Unix epoch. It is zero for a file that is no table, and in 0.4.0.
+	TableModifiedAt int64 `cbor:"1120,keyasint,omitempty" json:"-"`
 }
 
 // ReadCheckpointRequest names a range of a file in a checkpoint.

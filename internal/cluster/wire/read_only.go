@@ -16,7 +16,7 @@ func restrictRead(request *ReadRequest) bool {
 	return !slices.ContainsFunc(request.Queries, func(query indexquery.Query) bool {
 		allowed := indexquery.Query{
 			ListBuckets: query.ListBuckets, BucketUsage: query.BucketUsage, Settings: query.Settings,
-			MapSince: query.MapSince, Clock: query.Clock, IgnoresClosure: query.IgnoresClosure,
+			MapSince: query.MapSince, Clock: query.Clock, Stripes: query.Stripes, IgnoresClosure: query.IgnoresClosure,
 		}
 		if query.Resolve != nil && query.Resolve.AccessKeyID == "" { // The answer would have the key's secret.
 			allowed.Resolve = query.Resolve

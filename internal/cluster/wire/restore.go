@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"photostore/internal/cluster/model"
@@ -53,6 +55,20 @@ type RestoreRequest struct {
 	NeedsExactIndex bool `cbor:"662,keyasint,omitempty"`
 	// GivesUpSilentNodes continues although the data nodes that do not answer may know a later end of the log.
 	GivesUpSilentNodes bool `cbor:"730,keyasint,omitempty"`
+	// SilentAddresses were given with Addresses, and do not answer. CheckSilentAddresses decides whether they matter.
+	SilentAddresses []string `cbor:"1213,keyasint,omitempty"`
+}
+
+// CheckSilentAddresses returns an error unless SilentAddresses are only those of removed members: the lost group, whose
+// voters are given, has none of them, and the restored one is no smaller without them.
+func (r *RestoreRequest) CheckSilentAddresses(formerVoters []string) error {
+	for _, address := range r.SilentAddresses {
+		if len(formerVoters) == 0 || len(r.Addresses) < len(formerVoters) || slices.Contains(formerVoters, address) {
+			return fmt.Errorf("no metadata node answers at %s; start it empty, or take it out of --meta",
+				address)
+		}
+	}
+	return nil
 }
 
 // RestoreResponse describes a completed restore.

@@ -15,4 +15,6 @@ type MemberRelease struct {
 	// HeldFormat, unless zero, is the format that the leader does not exceed by itself.
 	HeldFormat model.Format `cbor:"2,keyasint,omitempty"`
 	Labels     ring.Labels  `cbor:"644,keyasint,omitzero"`
+	// MonitorAddress serves /metrics.
+	MonitorAddress string `cbor:"1150,keyasint,omitempty"`
 }

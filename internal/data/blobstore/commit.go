@@ -135,14 +135,15 @@ func (s *Store) runCommitLoop() {
 
 // waitUntilCommitIsDue begins the next commit, and adds logged blobs and background writes to it meanwhile. These so
 // use the disk's idle time, and neither lengthen the clients' wait nor cost an fsync. journal/repair-speed.md has the
-// measurements.
+// measurements. It also adds the large writes of a slot, whose transfer would otherwise begin at the slot's end.
 func (s *Store) waitUntilCommitIsDue(previousStartTime time.Time) (commit *openCommit, plan diskqueue.CommitPlan) {
 	for isOpen := true; isOpen && (commit == nil || !commit.needsSync); {
 		backlog, _ := s.queue.getBacklog()
 		backlog.IdleTime = min(time.Since(previousStartTime), time.Hour)
 		deferred := s.planDeferredWrite(commit)
 		plan = diskqueue.CommitPlan{Delay: deferred.Delay}
-		if backlog.ClientBytes+backlog.BackgroundBytes > 0 || commit.hasBackgroundWrites() {
+		if backlog.ClientBytes+backlog.BackgroundBytes > 0 || backlog.HasUnsyncedClients ||
+			commit.hasBackgroundWrites() {
 			if plan = s.options.Queue.PlanCommit(backlog); plan.Delay <= 0 || backlog.ClientBytes >= maxBatchBytes {
 				break
 			}
@@ -150,13 +151,17 @@ func (s *Store) waitUntilCommitIsDue(previousStartTime time.Time) (commit *openC
 		if deferred.NeedsSync {
 			break
 		}
-		if deferred.PieceBytes > 0 || (plan.EarlyBytes > 0 && backlog.BackgroundBytes >= minDirectBytes) {
+		if deferred.PieceBytes > 0 || plan.WritesClientsEarly ||
+			(plan.EarlyBytes > 0 && backlog.BackgroundBytes >= minDirectBytes) {
 			if commit == nil {
 				commit = s.beginCommit()
 			}
+			commit.job.SetHasWaited(plan.WritesClientsEarly)
 			if commit.job.SetDeferred(deferred.PieceBytes > 0); deferred.PieceBytes > 0 {
 				s.extendCommit(commit, s.queue.popLogged(deferred.PieceBytes), true)
 				commit.job.Finish() // The reads need not wait while the next piece is encoded.
+			} else if plan.WritesClientsEarly {
+				s.writeClientsEarly(commit)
 			} else {
 				s.extendCommit(commit, s.queue.popBackground(plan.EarlyBytes, &commit.abandoned), true)
 			}
@@ -170,10 +175,12 @@ func (s *Store) waitUntilCommitIsDue(previousStartTime time.Time) (commit *openC
 		case <-time.After(min(plan.Delay, deferred.Delay)):
 		}
 	}
+	s.queue.endEarlyWrites()
 	if commit == nil {
 		s.waitForErasure()
 		commit = s.beginCommit()
 	}
+	commit.job.SetHasWaited(plan.UsesSlot)
 	return commit, plan
 }
 

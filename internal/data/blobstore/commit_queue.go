@@ -18,6 +18,9 @@ const maxQueuedWrites = 1 << 15
 // minPackedBytes is the size of the background records that share the padding of one batch, if that many wait.
 const minPackedBytes = 256 << 10
 
+// minSlotDistance exceeds the differences among the ends that the writes of one slot name.
+const minSlotDistance = 20 * time.Millisecond
+
 // WriteOptions describes the origin of a write.
 type WriteOptions struct {
 	// IsBackground marks a copy for which no client waits. It gets the part of each commit that the clients leave.
@@ -82,6 +85,15 @@ func (l *requestList) finishRequests(err error) {
 	}
 }
 
+func (l *requestList) countBackgroundBytes() (byteCount int64) {
+	for index := range l.requests {
+		if request := &l.requests[index]; request.IsBackground {
+			byteCount += int64(request.getPaddedSize())
+		}
+	}
+	return byteCount
+}
+
 // hasLargeRecord reports whether the requests are worth a direct write.
 func (l *requestList) hasLargeRecord() bool {
 	for index := range l.requests {
@@ -132,7 +144,14 @@ type commitQueue struct {
 	clientBatchCount int
 	// slotEnd is the earliest SlotEnd among clients, or zero.
 	slotEnd time.Time
-	closed  bool
+	// hasUnsyncedClients is set from popClientsEarly until their commit is due. The two times include those writes.
+	hasUnsyncedClients bool
+	closed             bool
+}
+
+// hasWaitingClients requires mutex.
+func (q *commitQueue) hasWaitingClients() bool {
+	return len(q.clients.requests) > 0 || q.hasUnsyncedClients
 }
 
 func (q *commitQueue) push(request writeRequest) error {
@@ -146,7 +165,7 @@ func (q *commitQueue) push(request writeRequest) error {
 		list = &q.logged
 	} else if request.IsBackground {
 		list = &q.background
-	} else if len(list.requests) == 0 || startedAt.Before(q.clientsQueuedAt) {
+	} else if !q.hasWaitingClients() || startedAt.Before(q.clientsQueuedAt) {
 		q.clientsQueuedAt = startedAt
 	}
 	if len(list.requests) >= maxQueuedWrites {
@@ -160,7 +179,7 @@ func (q *commitQueue) push(request writeRequest) error {
 		return nil
 	}
 	if end := request.SlotEnd; !request.IsBackground &&
-		(len(list.requests) == 0 || q.slotEnd.IsZero() || (!end.IsZero() && end.Before(q.slotEnd))) {
+		(!q.hasWaitingClients() || q.slotEnd.IsZero() || (!end.IsZero() && end.Before(q.slotEnd))) {
 		q.slotEnd = end
 	}
 	list.addRequest(&request)
@@ -210,7 +229,11 @@ func (q *commitQueue) popBatch(
 	if loggedBytes > 0 && len(q.logged.requests) > 0 && time.Since(q.logged.requests[0].loggedAt) > maxLoggedYieldTime {
 		loggedBytes -= q.logged.moveRequests(&batch, abandoned, loggedBytes)
 	}
-	q.clients.moveRequests(&batch, abandoned, maxBatchBytes)
+	if plan.EndsSlot {
+		q.moveEndedSlot(&batch, abandoned)
+	} else {
+		q.clients.moveRequests(&batch, abandoned, maxBatchBytes)
+	}
 	if loggedBytes > 0 {
 		q.logged.moveRequests(&batch, abandoned, loggedBytes)
 	}
@@ -222,6 +245,23 @@ func (q *commitQueue) popBatch(
 	return batch
 }
 
+// moveEndedSlot leaves the writes of the next slot in the queue. They would delay the commit of this one, and still
+// wait for their other owners.
+func (q *commitQueue) moveEndedSlot(batch, abandoned *requestList) {
+	now := time.Now()
+	var totalBytes, dueBytes int64
+	for index := range q.clients.requests {
+		request := &q.clients.requests[index]
+		if totalBytes += int64(request.getPaddedSize()); request.SlotEnd.Sub(now) < minSlotDistance {
+			dueBytes = totalBytes
+		}
+	}
+	movedBytes := q.clients.moveRequests(batch, abandoned, dueBytes)
+	if movedBytes >= dueBytes && len(q.clients.requests) > 0 {
+		q.slotEnd, q.clientsQueuedAt = q.clients.requests[0].SlotEnd, now
+	}
+}
+
 // sortByRun undoes the interleaving by concurrent transfers, so that a repair finds each run in one piece.
 func sortByRun(requests []writeRequest) {
 	slices.SortStableFunc(requests, func(a, b writeRequest) int {
@@ -229,11 +269,38 @@ func sortByRun(requests []writeRequest) {
 	})
 }
 
-// popLogged is popBatch for about limitBytes from the upload log alone.
+// popClientsEarly is popBatch for the clients' writes alone, before their commit is due.
+func (q *commitQueue) popClientsEarly(abandoned *requestList) (batch requestList) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.clients.moveRequests(&batch, abandoned, maxBatchBytes)
+	sortByRun(batch.requests)
+	q.hasUnsyncedClients = true
+	q.disk.SetQueuedWriteBytes(int64(q.clients.bytes))
+	return batch
+}
+
+// endEarlyWrites is called when a commit is due.
+func (q *commitQueue) endEarlyWrites() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.hasUnsyncedClients = false
+}
+
+// popLogged is popBatch for the upload log alone. It takes one request, and more up to limitBytes, because reads wait
+// for the whole write.
 func (q *commitQueue) popLogged(limitBytes int64) (batch requestList) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.logged.moveRequests(&batch, nil, limitBytes)
+	var pieceBytes int64
+	for index := range q.logged.requests {
+		size := int64(q.logged.requests[index].getPaddedSize())
+		if index > 0 && pieceBytes+size > limitBytes {
+			break
+		}
+		pieceBytes += size
+	}
+	q.logged.moveRequests(&batch, nil, pieceBytes)
 	sortByRun(batch.requests)
 	return batch
 }
@@ -272,7 +339,9 @@ func (q *commitQueue) getBacklog() (_ diskqueue.CommitBacklog, requestCount int)
 	defer q.mutex.Unlock()
 	return diskqueue.CommitBacklog{
 		ClientBytes: int64(q.clients.bytes), BackgroundBytes: int64(q.background.bytes),
-		ClientWaitTime: time.Since(q.clientsQueuedAt), HasSlot: !q.slotEnd.IsZero(), SlotTime: time.Until(q.slotEnd),
+		HasUnsyncedClients: q.hasUnsyncedClients, ClientWaitTime: time.Since(q.clientsQueuedAt),
+		HasSlot: !q.slotEnd.IsZero(), SlotTime: time.Until(q.slotEnd),
+		HasLargeRecord: !q.slotEnd.IsZero() && q.clients.hasLargeRecord(),
 	}, len(q.clients.requests) + len(q.background.requests) + len(q.logged.requests)
 }
 

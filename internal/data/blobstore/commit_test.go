@@ -95,6 +95,59 @@ func TestEarlyCopyCountsOnlyAfterTheFsyncOfItsCommit(t *testing.T) {
 	}
 }
 
+func TestEarlyWriteOfASlotIsAcknowledgedOnlyAfterTheFsync(t *testing.T) {
+	t.Parallel()
+	for _, syncErr := range []error{nil, syscall.EIO} {
+		disk := &faultyDevice{base: vfs.Default}
+		options := Options{FS: disk.wrap(), Directory: t.TempDir(), ManualCommit: true, Queue: diskqueue.New()}
+		store, generator, results := openStore(t, options), newBlobGenerator(1), make(chan error, 2)
+		blobs := []Blob{generator.generateBlob(minDirectBytes), generator.generateBlob(100)}
+		slotEnd, commit := time.Now().Add(time.Hour), store.beginCommit()
+		store.PutWithOptions(blobs[0], WriteOptions{SlotEnd: slotEnd}, func(err error) { results <- err })
+		store.writeClientsEarly(commit)
+		require.Len(t, commit.written.requests, 1)
+		require.False(t, commit.hasBackgroundWrites())
+		require.Empty(t, results)
+		require.Zero(t, store.GetUsage().Blobs)
+
+		later := WriteOptions{SlotEnd: slotEnd.Add(time.Hour)}
+		store.PutWithOptions(blobs[1], later, func(err error) { results <- err })
+		require.Equal(t, slotEnd, store.queue.slotEnd, "the early write keeps its slot")
+		disk.failRequests(errorfs.OpFileSyncData, syncErr)
+		store.queue.endEarlyWrites()
+		store.finishCommit(commit, diskqueue.CommitPlan{}, 0)
+		store.CommitQueuedWrites()
+		for range blobs {
+			require.Equal(t, syncErr == nil, <-results == nil)
+		}
+		if syncErr == nil {
+			requireStored(t, store, blobs...)
+		}
+	}
+}
+
+func TestCommitOfASlotLeavesTheWritesOfTheNextSlot(t *testing.T) {
+	t.Parallel()
+	store := openStore(t, Options{FS: vfs.Default, Directory: t.TempDir(), ManualCommit: true, Queue: diskqueue.New()})
+	generator, results := newBlobGenerator(1), make(chan error, 4)
+	now := time.Now()
+	nextEnd := now.Add(time.Hour)
+	var blobs []Blob
+	// The second write has overtaken the last one of the first slot, and so joins its commit.
+	for _, slotEnd := range []time.Time{now, nextEnd, now, nextEnd} {
+		blobs = append(blobs, generator.generateBlob(minDirectBytes))
+		store.PutWithOptions(blobs[len(blobs)-1], WriteOptions{SlotEnd: slotEnd}, func(err error) { results <- err })
+	}
+	store.finishCommit(store.beginCommit(), diskqueue.CommitPlan{EndsSlot: true, MaxDuration: time.Hour}, 0)
+	require.Len(t, results, 3)
+	require.Equal(t, nextEnd, store.queue.slotEnd)
+	store.CommitQueuedWrites()
+	for range blobs {
+		require.NoError(t, <-results)
+	}
+	requireStored(t, store, blobs...)
+}
+
 func TestBatchesShareOneFsyncAndAFailedOneSparesTheEarlierOnes(t *testing.T) {
 	t.Parallel()
 	var store *Store

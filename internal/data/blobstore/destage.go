@@ -44,7 +44,6 @@ type loggedRecord struct {
 type destager struct {
 	store     *Store
 	log       *uploadlog.Log
-	logBytes  int64
 	onLoss    func(model.BlobID)
 	lossLog   rate.Sometimes
 	wakeup    chan struct{}
@@ -67,7 +66,7 @@ type destager struct {
 
 func newDestager(store *Store, log *uploadlog.Log, onLoss func(model.BlobID)) *destager {
 	return &destager{
-		store: store, log: log, logBytes: log.GetStatus().SizeBytes, onLoss: onLoss,
+		store: store, log: log, onLoss: onLoss,
 		lossLog: rate.Sometimes{Interval: time.Minute},
 		wakeup:  make(chan struct{}, 1), readAhead: semaphore.NewWeighted(readAheadBytes),
 	}
@@ -84,9 +83,10 @@ func (d *destager) start() {
 }
 
 func (d *destager) reportBacklog() {
+	logBytes := d.log.GetSizeBytes()
 	d.store.mutex.RLock()
 	defer d.store.mutex.RUnlock()
-	d.store.options.Queue.SetLoggedBytes(d.store.catalog.Logged.Bytes, d.logBytes)
+	d.store.options.Queue.SetLoggedBytes(d.store.catalog.Logged.Bytes, logBytes)
 }
 
 func (d *destager) addRecord(e segment.Entry) {
@@ -238,6 +238,14 @@ func (d *destager) queueCopy(ctx context.Context, record loggedRecord, blob Blob
 		d.finishAttempt(record, err)
 		return
 	}
+	if len(blob.Data) >= minDirectBytes {
+		// The commit borrows aligned data. It would copy any other while the disk is idle between two pieces.
+		aligned := d.store.directory.geometry.GetAlignedBuffer(int64(len(blob.Data)))
+		copy(aligned.Bytes, blob.Data)
+		blob.Data, blob.Descriptor = aligned.Bytes, slices.Clone(blob.Descriptor)
+		content.Release()
+		content = aligned
+	}
 	request := writeRequest{
 		blob: blob, source: &record.Entry, loggedAt: record.loggedAt,
 		onWritten: func() {
@@ -272,7 +280,7 @@ func (s *Store) planDeferredWrite(commit *openCommit) diskqueue.DeferredPlan {
 	}
 	d := s.destager.Load()
 	status := d.log.GetStatus()
-	backlog.LogBytes = status.SizeBytes
+	backlog.LogBytes, backlog.IsFull, backlog.IsNearlyFull = status.SizeBytes, status.IsFull, d.log.IsNearlyFull()
 	backlog.IsUrgent = d.urgencyCount.Load() > 0 || status.Failure != nil || status.IsLate
 	return s.options.Queue.PlanDeferredWrite(backlog)
 }

@@ -12,8 +12,9 @@ type openCommit struct {
 	written, failed, abandoned requestList
 	writeErr                   error
 	startTime                  time.Time
-	// loggedBytes is the part of written that is from the upload log.
-	loggedBytes int
+	// loggedBytes is the part of written that is from the upload log, and earlyClientBytes the clients' part that was
+	// written before the commit was due.
+	loggedBytes, earlyClientBytes int
 	// needsSync means that no further write can join the commit.
 	needsSync bool
 }
@@ -24,7 +25,9 @@ func (s *Store) beginCommit() *openCommit {
 }
 
 // hasBackgroundWrites may be called on nil, and until the commit is due.
-func (c *openCommit) hasBackgroundWrites() bool { return c != nil && c.written.bytes > c.loggedBytes }
+func (c *openCommit) hasBackgroundWrites() bool {
+	return c != nil && c.written.bytes > c.loggedBytes+c.earlyClientBytes
+}
 
 // extendCommit writes batch. Only a direct write can be followed by another, because a buffered one reaches
 // the disk in the fsync.
@@ -45,6 +48,13 @@ func (s *Store) extendCommit(commit *openCommit, batch requestList, prefersDirec
 	}
 }
 
+// writeClientsEarly adds the clients' waiting writes to a commit that is not due yet.
+func (s *Store) writeClientsEarly(commit *openCommit) {
+	writtenBytes := commit.written.bytes
+	s.extendCommit(commit, s.queue.popClientsEarly(&commit.abandoned), true)
+	commit.earlyClientBytes += commit.written.bytes - writtenBytes
+}
+
 // finishCommit adds the waiting writes, syncs and answers them all. It returns the sizes of the commit and of the
 // writes that wait after it.
 //
@@ -59,7 +69,7 @@ func (s *Store) finishCommit(
 	}
 	// A burst that exceeds one batch gets a second one in any case, or its rest would wait for a whole commit.
 	backlog, _ := s.queue.getBacklog()
-	minBytes := int(min(backlog.ClientBytes, maxBatchBytes))
+	minBytes := commit.earlyClientBytes + int(min(backlog.ClientBytes, maxBatchBytes))
 	for deadline := time.Now().Add(plan.MaxDuration); !commit.needsSync; loggedBytes = 0 {
 		batch := s.queue.popBatch(&plan, loggedBytes, &commit.abandoned)
 		if len(batch.requests) > 0 {

@@ -1,24 +1,3 @@
-// Package blobstore keeps the immutable blobs of one data node in append-only segment files.
-//
-// The segments are the only source of truth. Each record describes itself, so everything else can
-// be derived from them, and the write order follows from four rules:
-//
-//   - A blob enters the catalog, and its write succeeds, only after its record and the
-//     segment's directory entry are durable.
-//   - A segment's index file is written only after the segment is durable. It is a cache: if it is
-//     missing or invalid, Open scans the segment.
-//   - A deletion is recorded in a file beside its segment, and is durable before the record is
-//     erased (erase.go).
-//   - A segment is removed durably before its deletion file is.
-//
-// No append touches a block of a live record (batch_layout.go). An erasure does so only among packed records,
-// and the block's content is then durable in another file first (double_write.go).
-//
-// A new blob may be durable in a log on an SSD first (upload_log.go).
-//
-// Recovery, the scrub and Verify read the medium and not the page cache (readMedium).
-//
-// docs/formats.md specifies the files. All methods are safe for concurrent use.
 package blobstore
 
 import (

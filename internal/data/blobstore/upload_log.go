@@ -44,7 +44,7 @@ type UploadLogStatus struct {
 // of options that describe the store. onLoss is Options.OnCorrupt for logged blobs.
 func (s *Store) OpenUploadLog(options uploadlog.Options, onLoss func(model.BlobID)) {
 	options.Disk, options.Logger = s.diskID, s.options.Logger
-	options.ScanFile = scanLogFile
+	options.ScanFile, options.OnFull = scanLogFile, s.queue.notifyCommitter
 	log, recovered := uploadlog.Open(options)
 	d := newDestager(s, log, onLoss)
 	s.destager.Store(d)
@@ -142,6 +142,12 @@ func (s *Store) GetUploadLogStatus() *UploadLogStatus {
 	return status
 }
 
+// IsUploadLogNearlyFull reports whether the next writes may have to wait for space. It performs no I/O.
+func (s *Store) IsUploadLogNearlyFull() bool {
+	d := s.destager.Load()
+	return d != nil && d.log.IsNearlyFull()
+}
+
 // WaitUntilUploadLogIsErased returns nil when the log has no byte from before the call. Call it before
 // WaitUntilErased, since the disk may receive a blob that is deleted by then.
 func (s *Store) WaitUntilUploadLogIsErased(ctx context.Context) error {
@@ -165,6 +171,7 @@ func (s *Store) tryLogWrite(request writeRequest) bool {
 	// The log would hide a disk that is stalled or too slow, until it is full.
 	isTaken := d.getBacklogAge() < maxBacklogAge && d.log.TryAppend(uploadlog.Write{
 		Blob: request.blob, Table: request.table,
+		IsAbandoned: func() bool { return request.isAbandoned(time.Now()) },
 		OnStored: func(e segment.Entry) {
 			s.mutex.Lock()
 			s.catalog.PutEntry(e)

@@ -440,7 +440,7 @@ func FuzzRecoverUploadLog(f *testing.F) {
 	})
 }
 
-// encodeLogFile follows docs/formats.md, with a record in each page.
+// encodeLogFile follows package uploadlog's comment, with a record in each page.
 func encodeLogFile(s *loggedStore, sizes ...int) (blobs []Blob, name string, content []byte) {
 	const number = 1<<31 + 7
 	content = make([]byte, (len(sizes)+1)*pageSize)

@@ -74,6 +74,7 @@ func (s *Store) appendBatch(job *diskqueue.Job, batch requestList, isDirect bool
 	if isDirect {
 		file, kind = w.directFile, diskqueue.Write
 	}
+	job.SetCopiedBytes(batch.countBackgroundBytes())
 	job.BeginOperation(kind, layout.writeEnd-layout.start)
 	if err := s.checkActiveFileSize(); err != nil {
 		return err

@@ -3,6 +3,7 @@ package datanode
 import (
 	"cmp"
 	"context"
+	"iter"
 	"time"
 
 	"photostore/internal/cluster/model"
@@ -66,16 +67,37 @@ func (d auditServer) checkCopies(
 func (d auditServer) listPage(
 	request *wire.ListCopiesRequest, limit int,
 ) (page []blobstore.Entry, next *wire.CopyPosition) {
-	from := request.From.ID
-	endPartition := min(request.EndPartition, model.MaxPartitionCount)
-	for partition := request.From.Partition; partition < endPartition; partition++ {
+	for partition := range d.selectPartitions(request.From.Partition, request.EndPartition) {
+		var from model.BlobID
+		if partition == request.From.Partition {
+			from = request.From.ID
+		}
 		page = append(page, d.store.List(partition, from, limit+1-len(page))...)
 		if len(page) > limit {
 			return page[:limit], d.getPosition(page[limit])
 		}
-		from = model.BlobID{}
 	}
 	return page, nil
+}
+
+// selectPartitions yields at least the partitions from start to end, exclusive, that hold blobs. A range of slots may
+// have two million IDs.
+func (d auditServer) selectPartitions(start, end model.PartitionID) iter.Seq[model.PartitionID] {
+	return func(yield func(model.PartitionID) bool) {
+		for partition := start; partition < min(end, model.FirstSlotPartition); partition++ {
+			if !yield(partition) {
+				return
+			}
+		}
+		if end <= model.FirstSlotPartition {
+			return
+		}
+		for _, partition := range d.store.ListPartitions() {
+			if partition.IsSlot() && start <= partition && partition < end && !yield(partition) {
+				return
+			}
+		}
+	}
 }
 
 func (d auditServer) getPosition(entry blobstore.Entry) *wire.CopyPosition {
@@ -131,4 +153,8 @@ func (d auditServer) readCopyName(
 	}
 	label, err := d.store.GetLabel(request.ID)
 	return &wire.ReadCopyNameResponse{Bucket: label.Bucket, Key: label.Key}, err
+}
+
+func (n *node) handleGetCollectionProgress(context.Context, *rpc.Empty) (*wire.CollectionProgress, error) {
+	return new(n.reconciler.GetProgress().Collection), nil
 }

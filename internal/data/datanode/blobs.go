@@ -29,7 +29,10 @@ func (n *node) handlePut(
 		n.memory.writes.Release(reservedBytes)
 		var response *wire.PutBlobResponse
 		if err == nil {
-			response = &wire.PutBlobResponse{Ack: n.membership.GetAck(), NeedsWriteSlots: n.needsWriteSlots()}
+			response = &wire.PutBlobResponse{
+				Ack: n.membership.GetAck(), NeedsWriteSlots: n.needsWriteSlots(),
+				HasFullLog: request.MayUseUploadLog && n.store.IsUploadLogNearlyFull(),
+			}
 		}
 		responder.Respond(response, nil, err)
 		n.metrics.writes.record(time.Since(receivedAt), payload.Len(), err)
@@ -79,7 +82,7 @@ func (n *node) handlePut(
 
 // needsWriteSlots is false beside an SSD, which takes either the reads or the commits off the disk.
 func (n *node) needsWriteSlots() bool {
-	return n.queue.IsSeekBound() && n.flash == nil && !n.tail.hasLogDirectory &&
+	return n.queue.IsSeekBound() && n.flash == nil && !n.tail.isInLogDirectory() &&
 		n.meta.GetState().Format >= model.Format5
 }
 

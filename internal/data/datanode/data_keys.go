@@ -17,6 +17,7 @@ import (
 	"photostore/internal/cluster/keyring"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/seal"
+	"photostore/internal/cluster/stripecode"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/keystore"
 )
@@ -140,6 +141,7 @@ func (k *keySynchronizer) classifyError(err error) error {
 
 // hasKeyFor reports whether the disk may acknowledge the blob with the given descriptor (invariant I11).
 func (k *keySynchronizer) hasKeyFor(descriptor []byte) bool {
+	descriptor = stripecode.GetMemberDescriptor(descriptor)
 	if len(descriptor) == 0 {
 		return true
 	}

@@ -44,9 +44,11 @@ type Config struct {
 	ListenAddress string
 	// AdvertiseAddress defaults to the address that the node listens on.
 	AdvertiseAddress string
-	MetaAddresses    []string
-	Credentials      *rpc.Credentials
-	Labels           ring.Labels
+	// MonitorAddress is only reported in the status.
+	MonitorAddress string
+	MetaAddresses  []string
+	Credentials    *rpc.Credentials
+	Labels         ring.Labels
 	// Weight is the node's share of the ring when it first joins. It defaults to its capacity in GiB.
 	Weight uint32
 	// CapacityBytes limits the stored data. Zero leaves only the file system's limit.
@@ -158,9 +160,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	})
 	defer n.meta.Close()
 	n.openDataKeys(&config)
+	otherNodes := peers{n.meta.GetTransport(), n.keys}
 	n.reconciler, err = reconcile.New(reconcile.Config{
 		Zone:  ring.NewLocalZone(config.Labels.Zone),
-		Store: n.store, Index: n.meta, Peers: peers{n.meta.GetTransport(), n.keys},
+		Store: n.store, Index: n.meta, Peers: otherNodes, Encoder: encoderServices{n.meta, otherNodes},
 		Clock: time.Now, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,
 		Metrics: config.Metrics, Keys: n.keys, MaxStepBytes: memory.getBackfillBytes(),
 		OfferToCache: n.offerCopyToFlash,
@@ -170,6 +173,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	n.membership = NewMembership(MembershipConfig{
 		Registration: n.registration, Store: n.store, Reconciler: n.reconciler, States: n.meta, Logger: config.Logger,
+		MonitorAddress: config.MonitorAddress,
 	})
 	n.tail.restoreWitness()
 	n.uploadLossHandler.Store(n.reconciler)
@@ -206,6 +210,7 @@ func newRegistration(config *Config, store *blobstore.Store, listenAddress net.A
 
 func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Listener) error {
 	wire.MethodPutBlob.HandleInline(server, n.handlePut)
+	wire.MethodPutFragment.HandleInline(server, n.handlePutFragment)
 	wire.MethodGetBlob.HandleInline(server, n.handleGet)
 	wire.MethodGetSealedBlob.HandleInline(server, n.handleGetSealed)
 	wire.MethodFetchBlobs.HandleInline(server, n.handleFetch)
@@ -219,6 +224,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	wire.MethodReadDataKeys.Handle(server, n.handleReadDataKeys)
 	wire.MethodReadLogEvidence.Handle(server, n.handleReadLogEvidence)
 	wire.MethodGetStartID.Handle(server, n.handleGetStartID)
+	wire.MethodGetCollectionProgress.Handle(server, n.handleGetCollectionProgress)
 	n.registerWitnessHandler(server)
 	n.tail.registerHandlers(server)
 	registerAuditHandlers(server, n.store)

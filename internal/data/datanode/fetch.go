@@ -41,22 +41,11 @@ type peers struct {
 }
 
 func (p peers) FetchAll(ctx context.Context, startFetch func() *reconcile.Fetch, deliver func(reconcile.FetchOutcome)) {
-	var watchers sync.WaitGroup
-	defer watchers.Wait()
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	sourceContexts := map[string]context.Context{}
+	ctx, watcher := p.startWatcher(ctx)
+	defer watcher.stop()
 	outcomes := make(chan reconcile.FetchOutcome, maxRequestedCount)
 	sendFetch := func(fetch *reconcile.Fetch) {
-		if sourceContexts[fetch.Address] == nil {
-			sourceContext, cancelSource := context.WithCancelCause(ctx)
-			sourceContexts[fetch.Address] = sourceContext
-			watchers.Go(func() {
-				p.waitWhileResponsive(ctx, fetch.Address)
-				cancelSource(errUnresponsiveSource)
-			})
-		}
-		wire.MethodFetchBlobs.Start(sourceContexts[fetch.Address], p.client, fetch.Address, &fetch.Request, nil,
+		wire.MethodFetchBlobs.Start(watcher.getContext(fetch.Address), p.client, fetch.Address, &fetch.Request, nil,
 			func(response *wire.FetchBlobsResponse, payload *buffer.Buffer, err error) {
 				outcomes <- reconcile.FetchOutcome{Fetch: fetch, Response: response, Payload: payload, Err: err}
 			})
@@ -76,13 +65,42 @@ func (p peers) FetchAll(ctx context.Context, startFetch func() *reconcile.Fetch,
 		outcome := <-outcomes
 		requestedCount, requestedBytes = requestedCount-1, requestedBytes-outcome.Fetch.Request.SumBlobSizes()
 		if errors.Is(outcome.Err, context.Canceled) {
-			outcome.Err = cmp.Or(context.Cause(sourceContexts[outcome.Fetch.Address]), outcome.Err)
+			outcome.Err = cmp.Or(context.Cause(watcher.getContext(outcome.Fetch.Address)), outcome.Err)
 		}
 		if outcome.Err != nil && model.CodeOf(outcome.Err) != model.CodeOverloaded {
 			p.client.CheckRoute(outcome.Fetch.Address)
 		}
 		deliver(p.storeDataKeys(ctx, outcome))
 	}
+}
+
+// peerWatcher ends the calls of one step to a peer that stops answering. One goroutine uses it.
+type peerWatcher struct {
+	// getContext returns the context for the calls to an address.
+	getContext func(address string) context.Context
+	stop       func()
+}
+
+// startWatcher also returns the context of the whole step, which ends after fetchTimeout.
+func (p peers) startWatcher(ctx context.Context) (context.Context, peerWatcher) {
+	var watchers sync.WaitGroup
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	contexts := map[string]context.Context{}
+	getContext := func(address string) context.Context {
+		if contexts[address] == nil {
+			peerContext, cancelPeer := context.WithCancelCause(ctx)
+			contexts[address] = peerContext
+			watchers.Go(func() {
+				p.waitWhileResponsive(ctx, address)
+				cancelPeer(errUnresponsiveSource)
+			})
+		}
+		return contexts[address]
+	}
+	return ctx, peerWatcher{getContext: getContext, stop: func() {
+		cancel()
+		watchers.Wait()
+	}}
 }
 
 // waitWhileResponsive returns when ctx ends or the peer fails to answer a ping. The transport would

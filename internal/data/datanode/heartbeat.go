@@ -42,7 +42,9 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 		if err == nil {
 			n.heartbeatAnsweredAt.Store(new(time.Now()))
 			n.load.recordRoundTrip(min(time.Since(sentAt), maxRoundTripSample))
-			if err = n.membership.ApplyReply(reply); err == nil {
+			n.meta.SetRouteCheckDelay(reply.Interval)
+			n.reachability.heartbeatInterval.Store(int64(reply.Interval))
+			if err = n.membership.ApplyReply(reply); err == nil && !reply.IsWithheld {
 				n.tail.release.Store(reply.TailRelease)
 			}
 		} else {
@@ -52,6 +54,7 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 			return 0
 		}
 		n.heartbeatError.Store(&err)
+		n.tail.observeHeartbeat(err)
 		if (err == nil && !reply.IsWithheld) || (err != nil && !strings.Contains(err.Error(), wire.WriteQuorumReason)) {
 			lastServedAt = time.Now()
 		}

@@ -16,14 +16,15 @@ const anchorInterval = time.Second
 
 // saveAnchors records each new segment on the data disk. Otherwise only the frames in the log directory name it.
 func (n *node) saveAnchors(ctx context.Context) {
-	if !n.tail.hasLogDirectory {
+	file := n.tail.file.Load()
+	if !file.isInLogDirectory {
 		return
 	}
 	errorLog := rate.Sometimes{Interval: errorLogInterval}
 	wait.Repeat(ctx, anchorInterval, func() {
-		state, err := n.tail.file.Seal(&wire.SealTailRequest{})
+		state, err := file.Seal(&wire.SealTailRequest{})
 		if err != nil || state.Newest == nil || n.store.GetUsage().Failure != nil {
-			return // The node's report names a failed file or disk.
+			return // The node's report names a failed file or disk, and an evacuated file needs no anchor.
 		}
 		if err := n.anchor.SaveHeader(state.Newest); err != nil {
 			errorLog.Do(func() { n.logger.Warn("cannot record the newest segment on the data disk", "error", err) })

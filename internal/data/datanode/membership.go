@@ -24,11 +24,12 @@ type StateTracker interface {
 
 // MembershipConfig holds the parts of the data node that a Membership reports on and informs.
 type MembershipConfig struct {
-	Registration ring.Registration
-	Store        *blobstore.Store
-	Reconciler   *reconcile.Reconciler
-	States       StateTracker
-	Logger       *slog.Logger
+	Registration   ring.Registration
+	MonitorAddress string
+	Store          *blobstore.Store
+	Reconciler     *reconcile.Reconciler
+	States         StateTracker
+	Logger         *slog.Logger
 }
 
 // Membership decides what a data node tells the leader, which replies it believes, and which writes
@@ -77,9 +78,10 @@ func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 		CapacityBytes: usage.CapacityBytes, FreeBytes: usage.AvailableBytes,
 		CopiedBytes: progress.CopiedBytes, BacklogCount: progress.BacklogCount, Blockers: progress.Blockers,
 		BlockedCount: progress.BlockedCount, IsFull: usage.Full, Release: model.Release,
-		NeedsSalvage:  m.config.Reconciler.WillNeedSalvage(state.Lineage),
-		VerifiedSince: m.config.Store.GetVerifiedSince(),
-		NeedsErasure:  !progress.IsErasureSettled && usage.Failure == nil,
+		MonitorAddress: m.config.MonitorAddress,
+		NeedsSalvage:   m.config.Reconciler.WillNeedSalvage(state.Lineage),
+		VerifiedSince:  m.config.Store.GetVerifiedSince(),
+		NeedsErasure:   !progress.IsErasureSettled && usage.Failure == nil,
 	}
 	if progress.Epoch != m.assignmentEpoch {
 		// The reconciler has not looked at the newest assignment yet.
@@ -111,6 +113,9 @@ func (m *Membership) ApplyReply(reply *wire.HeartbeatReply) error {
 			"the metadata nodes have lineage %d, but the index was restored as lineage %d", state.Lineage, known)
 	}
 	m.config.States.ObserveState(state)
+	if reply.IsWithheld && m.HasAssignment() && state.Lineage == m.lineage {
+		return nil
+	}
 	m.knownEpoch = state.Epoch
 	next := writeState{floor: state.Floor}
 	if previous := m.writeState.Load(); previous != nil && state.Lineage == m.lineage {

@@ -18,7 +18,7 @@ const (
 	// minSharedBytes is the least that a flash cache leaves to the shares.
 	minSharedBytes = 194 << 20
 	// programBytes is for the resident pages of the executable, which do not shrink with the budget.
-	programBytes = 40 << 20
+	programBytes = 56 << 20
 
 	// The shares of the budget, as divisors. The rest is for the scrub and compaction, whose
 	// steps hold one blob, for the buffers' unused ends, and for the garbage collector.
@@ -45,6 +45,8 @@ type memoryBudget struct {
 	totalBytes, flashBytes int64
 	// writes covers a blob from its arrival until its acknowledgement. A write without room is refused.
 	writes *semaphore.Weighted
+	// fragments limits the encoders' part of writes, so that they cannot make a client's write fail.
+	fragments *semaphore.Weighted
 	// reads covers the buffer of a read or of a peer's fetch until the response is queued. A read without room waits.
 	reads *semaphore.Weighted
 }
@@ -55,13 +57,14 @@ func newMemoryBudget(totalBytes, flashSizeBytes int64) (memoryBudget, error) {
 			humanize.IBytes(MinMemoryBytes), humanize.IBytes(uint64(max(0, totalBytes))))
 	}
 	totalBytes -= programBytes
-	// The cache takes up to half of a large budget, and a tenth of the smallest.
+	// The cache takes up to half of a large budget, and what the shares leave of the smallest.
 	flashBytes := min(flashcache.EstimateMemory(flashSizeBytes), totalBytes/2, totalBytes-minSharedBytes)
 	totalBytes -= flashBytes
 	return memoryBudget{
 		totalBytes: totalBytes,
 		flashBytes: flashBytes,
 		writes:     semaphore.NewWeighted(totalBytes / writeShareDivisor),
+		fragments:  semaphore.NewWeighted(totalBytes / writeShareDivisor / 4),
 		reads:      semaphore.NewWeighted(totalBytes / readShareDivisor),
 	}, nil
 }

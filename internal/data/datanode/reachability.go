@@ -16,9 +16,12 @@ import (
 )
 
 const (
-	// An address that worked is checked again after addressCheckInterval, and one that failed after addressRetryDelay.
-	addressCheckInterval = 10 * time.Second
-	addressRetryDelay    = time.Second
+	// An address that worked is checked again after heartbeatsPerAddressCheck heartbeats, and at least
+	// addressCheckInterval. Each check costs a member a handshake, so a fleet of any size makes at most 25 a second.
+	heartbeatsPerAddressCheck = 40
+	addressCheckInterval      = 10 * time.Second
+	// addressRetryDelay follows a failed check.
+	addressRetryDelay = time.Second
 	// maxAddressFailureCount failed checks in a row revoke an earlier success.
 	maxAddressFailureCount = 3
 )
@@ -29,10 +32,16 @@ type reachability struct {
 	isVerified atomic.Bool
 	// failure is nil unless the checks have failed and isVerified is false.
 	failure atomic.Pointer[error]
+	// heartbeatInterval is the time.Duration in the last reply.
+	heartbeatInterval atomic.Int64
 
 	// These belong to the checking goroutine.
 	failureCount int
 	errorLog     rate.Sometimes
+}
+
+func (r *reachability) getCheckInterval() time.Duration {
+	return max(addressCheckInterval, heartbeatsPerAddressCheck*time.Duration(r.heartbeatInterval.Load()))
 }
 
 // recordCheck returns the delay until the next check.
@@ -41,7 +50,7 @@ func (r *reachability) recordCheck(address, failure string, logger *slog.Logger)
 		r.failureCount = 0
 		r.failure.Store(nil)
 		r.isVerified.Store(true)
-		return addressCheckInterval
+		return r.getCheckInterval()
 	}
 	r.failureCount++
 	if r.failureCount >= maxAddressFailureCount || !r.isVerified.Load() {
@@ -62,14 +71,16 @@ func (n *node) checkAddress(ctx context.Context) {
 	request := &wire.CheckAddressRequest{Address: n.registration.Address, StartID: n.registration.StartID}
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		response, err := n.meta.CheckAddress(ctx, request)
+		// The jitter spreads the nodes that have started together.
+		addJitter := func(delay time.Duration) time.Duration { return delay/2 + rand.N(delay) }
 		if err != nil && n.reachability.isVerified.Load() {
 			// The members may be overloaded, and nothing waits for this check.
-			return addressCheckInterval/2 + rand.N(addressCheckInterval)
+			return addJitter(n.reachability.getCheckInterval())
 		} else if err != nil || ctx.Err() != nil {
 			return backoff.Advance(minHeartbeatDelay, maxRetryDelay)
 		}
 		backoff.Reset()
-		return n.reachability.recordCheck(request.Address, response.Failure, n.logger)
+		return addJitter(n.reachability.recordCheck(request.Address, response.Failure, n.logger))
 	})
 }
 

@@ -6,14 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"photostore/internal/base/hungfs"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
@@ -65,16 +68,35 @@ func (c LogConfig) getTailBytes() int64 {
 
 // tailServer serves the node's part of the recovery log. It depends on no metadata node.
 type tailServer struct {
-	node            *node
-	file            *logtail.Tail
-	hasLogDirectory bool
-	// slot keeps all requests but one from waiting for a stalled disk. The others end when their senders give up.
-	slot *semaphore.Weighted
+	node *node
+	// file changes at most once, when the SSD fails.
+	file atomic.Pointer[tailFile]
+	// diskOptions describe a file on the data disk.
+	diskOptions logtail.Options
+	// evacuationRequests wakes evacuateFile.
+	evacuationRequests chan struct{}
 	// hasNewFrame is set by each accepted frame, and cleared by saveWitness.
 	hasNewFrame atomic.Bool
 	// release is wire.HeartbeatReply.TailRelease of the last reply.
 	release atomic.Pointer[recoverylog.Position]
 }
+
+// tailFile is a tail and its location.
+type tailFile struct {
+	*logtail.Tail
+	isInLogDirectory bool
+	// logDirectoryError, unless nil, is why the file is on the data disk although the node has a log directory.
+	logDirectoryError error
+	// slot keeps all requests but one from waiting for a stalled disk. The others end when their senders give up.
+	slot *semaphore.Weighted
+}
+
+func (s *tailServer) setFile(file tailFile) {
+	file.slot = semaphore.NewWeighted(1)
+	s.file.Store(&file)
+}
+
+func (s *tailServer) isInLogDirectory() bool { return s.file.Load().isInLogDirectory }
 
 // openTail sets n.tail and n.logFS.
 func (n *node) openTail(config *Config) (closeTail func() error, err error) {
@@ -89,40 +111,91 @@ func (n *node) openTail(config *Config) (closeTail func() error, err error) {
 			if err := n.drainFormerUploadLog(config, source); err != nil {
 				return err
 			}
-			return logtail.Move(config.FS, source, destination)
+			err := runBounded(config.FS, func(view vfs.FS) error {
+				return logtail.DataDirectory{FS: view, Path: config.Directory}.Move(source, destination)
+			})
+			if errors.Is(err, hungfs.ErrHung) {
+				return fmt.Errorf("move the tail file from %s to %s; unmount the SSD to give it up: %w",
+					source, destination, err)
+			}
+			return err
 		},
 	})
 	if errors.Is(err, logdir.ErrUnavailable) {
-		// Twelve disks must not stay down with their SSD. Its files stay as they are, in case it returns.
-		n.logger.Error("running without the log directory; restart the node when it is back", "error", err)
-		cause := errors.New(err.Error()) // It must not pass for a missing file.
-		n.logFS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(errorfs.Op) error { return cause }))
+		n.disableLogDirectory(err)
 		lock = io.NopCloser(nil)
 	} else if err != nil {
 		return nil, err
 	}
 	options := logtail.Options{
-		FS: n.logFS, Directory: config.Log.Directory, Disk: disk, Logger: n.logger, DrawID: model.DrawID,
-		MaxSizeBytes: config.Log.getTailBytes(),
+		FS: config.FS, Directory: config.Directory, Disk: disk, Logger: n.logger, DrawID: model.DrawID,
+		MaxSizeBytes: config.Log.getTailBytes(), Queue: n.queue,
 	}
-	if options.Directory == "" {
-		options.Directory, options.Queue = config.Directory, n.queue
-		if usage, err := config.FS.GetDiskUsage(config.Directory); err == nil {
-			options.MaxSizeBytes = min(options.MaxSizeBytes, int64(usage.TotalBytes/diskShareDivisor))
-		}
+	if usage, err := config.FS.GetDiskUsage(config.Directory); err == nil {
+		options.MaxSizeBytes = min(options.MaxSizeBytes, int64(usage.TotalBytes/diskShareDivisor))
 	}
-	n.tail = &tailServer{
-		node: n, file: logtail.Open(options), hasLogDirectory: config.Log.Directory != "",
-		slot: semaphore.NewWeighted(1),
+	n.tail = &tailServer{node: n, diskOptions: options, evacuationRequests: make(chan struct{}, 1)}
+	file, err := n.openTailFile(config.Log, options)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
 	}
-	return func() error { return errors.Join(n.tail.file.Close(), lock.Close()) }, nil
+	n.tail.setFile(file)
+	return func() error { return errors.Join(n.tail.file.Load().Close(), lock.Close()) }, nil
+}
+
+func runBounded(fileSystem vfs.FS, operation func(vfs.FS) error) error {
+	_, err := hungfs.Run(fileSystem, func(view vfs.FS) (struct{}, error) { return struct{}{}, operation(view) }, nil)
+	return err
+}
+
+// disableLogDirectory leaves the SSD's files as they are, in case it returns. Twelve disks must not stay down with it.
+func (n *node) disableLogDirectory(err error) {
+	n.logger.Error("running without the log directory; restart the node when it is back", "error", err)
+	cause := errors.New(err.Error()) // It must not pass for a missing file.
+	n.logFS = errorfs.Wrap(n.logFS, errorfs.InjectorFunc(func(errorfs.Op) error { return cause }))
+}
+
+// openTailFile waits for the data disk, which options describe, but not for a hung SSD.
+func (n *node) openTailFile(config LogConfig, options logtail.Options) (tailFile, error) {
+	if config.Directory == "" {
+		return tailFile{Tail: logtail.Open(options)}, nil
+	}
+	data := logtail.DataDirectory{FS: options.FS, Path: options.Directory}
+	err := data.MoveBack(config.Directory, func(operation func(vfs.FS) error) error {
+		return runBounded(n.logFS, operation)
+	})
+	if errors.Is(err, hungfs.ErrHung) {
+		n.disableLogDirectory(err)
+	}
+	if err != nil && data.HasFile() {
+		return tailFile{Tail: logtail.Open(options), logDirectoryError: err}, nil
+	}
+	if err == nil {
+		options.MinSequence, err = data.ReadMinSequence()
+	}
+	if err != nil {
+		return tailFile{}, fmt.Errorf("locate the tail file of %s: %w", data.Path, err)
+	}
+	options.Directory, options.MaxSizeBytes, options.Queue = config.Directory, config.getTailBytes(), nil
+	open := func(fileSystem vfs.FS) (*logtail.Tail, error) {
+		options := options
+		options.FS = fileSystem
+		return logtail.Open(options), nil
+	}
+	file, err := hungfs.Run(n.logFS, open,
+		func(late *logtail.Tail) { _ = late.Close() }) // Every write has been synced.
+	if err != nil {
+		n.disableLogDirectory(fmt.Errorf("--log-dir %s: %w", options.Directory, err))
+		file, _ = open(n.logFS) // It returns no error.
+	}
+	return tailFile{Tail: file, isInLogDirectory: true}, nil
 }
 
 // restoreWitness raises the saved witness to the stored entry that the newest frame names. A group that was rolled
 // back to before its first log nodes reads no tail file, and learns of the frames only from the heartbeats.
 func (s *tailServer) restoreWitness() {
 	state := s.node.meta.GetState()
-	tail, err := s.file.Seal(&wire.SealTailRequest{Cluster: state.Cluster})
+	tail, err := s.file.Load().Seal(&wire.SealTailRequest{Cluster: state.Cluster})
 	if err != nil || tail.Newest == nil || tail.Newest.Lineage != state.Lineage ||
 		state.Witness.Group == 0 || tail.Newest.Stored.Index == 0 {
 		return
@@ -136,40 +209,42 @@ func (s *tailServer) restoreWitness() {
 func (s *tailServer) registerHandlers(server *rpc.Server) {
 	wire.MethodAppendFrame.Handle(server,
 		func(ctx context.Context, request *wire.AppendFrameRequest) (*wire.TailState, error) {
-			if limit := request.MaxQueueTime; limit > 0 && !s.hasLogDirectory && s.node.queue.GetQueueTime() > limit {
+			if limit := request.MaxQueueTime; limit > 0 && !s.isInLogDirectory() &&
+				s.node.queue.GetQueueTime() > limit {
 				return nil, diskqueue.ErrRedirected
 			}
 			return callTail(ctx, s, request.Frame.Header.Cluster, request, s.appendFrame)
 		})
 	wire.MethodSealTail.Handle(server,
 		func(ctx context.Context, request *wire.SealTailRequest) (*wire.TailState, error) {
-			return callTail(ctx, s, request.Cluster, request, s.file.Seal)
+			return callTail(ctx, s, request.Cluster, request, (*tailFile).Seal)
 		})
 	wire.MethodReadTail.Handle(server,
 		func(ctx context.Context, request *wire.ReadTailRequest) (*wire.TailPage, error) {
-			return callTail(ctx, s, request.Cluster, request, s.file.Read)
+			return callTail(ctx, s, request.Cluster, request, (*tailFile).Read)
 		})
 }
 
 func callTail[Request, Response any](
 	ctx context.Context, s *tailServer, cluster model.ClusterID, request *Request,
-	call func(*Request) (*Response, error),
+	call func(*tailFile, *Request) (*Response, error),
 ) (*Response, error) {
 	if own := s.node.store.GetIdentity().ClusterID; own != 0 && cluster != 0 && cluster != own {
 		return nil, model.Errorf(model.CodeWrongCluster, "data node %s belongs to cluster %016x, expected %016x",
 			s.node.registration.Name, own, cluster)
 	}
-	if err := s.slot.Acquire(ctx, 1); err != nil {
+	file := s.file.Load()
+	if err := file.slot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.slot.Release(1)
-	return call(request)
+	defer file.slot.Release(1)
+	return call(file, request)
 }
 
 // appendFrame first stores the frame's data key (invariant I11). The index would wait for the frame.
-func (s *tailServer) appendFrame(request *wire.AppendFrameRequest) (*wire.TailState, error) {
+func (s *tailServer) appendFrame(file *tailFile, request *wire.AppendFrameRequest) (*wire.TailState, error) {
 	keys, id := s.node.keys, request.Frame.Entries.Seal.Key
-	if len(request.Frame.Entries.Ciphertext) > 0 && !keys.store.HasKey(id) && request.Tail == s.file.GetStatus().ID {
+	if len(request.Frame.Entries.Ciphertext) > 0 && !keys.store.HasKey(id) && request.Tail == file.GetStatus().ID {
 		if request.Key == nil || request.Key.ID != id {
 			return nil, model.Errorf(model.CodeInvalidArgument, "the disk and the request lack the frame's data key %s",
 				id)
@@ -178,10 +253,10 @@ func (s *tailServer) appendFrame(request *wire.AppendFrameRequest) (*wire.TailSt
 			return nil, model.Errorf(model.CodeUnavailable, "the frame's data key is not on this disk: %v", err)
 		}
 	}
-	state, err := s.file.Append(request)
+	state, err := file.Append(request)
 	if err == nil && state.PromisedEpoch == request.Frame.Header.Epoch {
 		s.hasNewFrame.Store(true)
-		state.HasBusyDisk = !s.hasLogDirectory && s.node.queue.IsSeekBound()
+		state.HasBusyDisk = !file.isInLogDirectory && s.node.queue.IsSeekBound()
 	}
 	return state, err
 }
@@ -190,61 +265,102 @@ func (s *tailServer) appendFrame(request *wire.AppendFrameRequest) (*wire.TailSt
 // those, and one more sync in each second would take 2% of a hard disk's time.
 func (s *tailServer) saveWitness() time.Duration {
 	saved := s.node.reconciler.GetSavedCheckpoint().Witness
-	if s.hasNewFrame.Swap(false) && !s.hasLogDirectory && saved.Group == s.node.meta.GetState().Witness.Group {
+	if s.hasNewFrame.Swap(false) && !s.isInLogDirectory() && saved.Group == s.node.meta.GetState().Witness.Group {
 		return time.Second
 	}
 	return s.node.reconciler.SaveWitness()
 }
 
-// run sizes the file, and erases the frames that are no longer needed.
+// run maintains the file, and the one that replaces it. A hung SSD blocks only the maintenance of the first.
 func (s *tailServer) run(ctx context.Context) {
+	var maintenance sync.WaitGroup
+	defer maintenance.Wait()
+	first := s.file.Load()
+	firstCtx, stopFirst := context.WithCancel(ctx)
+	maintenance.Go(func() {
+		if s.maintainFile(firstCtx, first); s.file.Load() != first {
+			_ = first.Close() // Nothing depends on the file any more.
+		}
+	})
+	next := s.evacuateFile(ctx, first)
+	if stopFirst(); next != nil {
+		s.maintainFile(ctx, next)
+	}
+}
+
+// maintainFile sizes the file, and erases the frames that are no longer needed.
+func (s *tailServer) maintainFile(ctx context.Context, file *tailFile) {
 	errorLog, erasedAt := rate.Sometimes{Interval: errorLogInterval}, time.Now()
 	wait.RunSteps(ctx, nil, func() time.Duration {
-		if !s.hasLogDirectory && s.node.store.GetUsage().Failure != nil {
+		if !file.isInLogDirectory && s.node.store.GetUsage().Failure != nil {
 			return tailRetryInterval
 		}
-		err := s.releaseFrames()
-		for s.file.Maintain() && ctx.Err() == nil {
+		err := s.releaseFrames(file)
+		for file.Maintain() && ctx.Err() == nil {
 			continue
 		}
-		if time.Since(erasedAt) >= tailErasureInterval || s.release.Load() != nil {
-			err, erasedAt = cmp.Or(err, s.eraseFrames(ctx)), time.Now()
+		if file.isInLogDirectory {
+			file.Probe()
 		}
-		if err = cmp.Or(s.file.GetStatus().Failure, err); err != nil && ctx.Err() == nil {
+		if time.Since(erasedAt) >= tailErasureInterval || s.release.Load() != nil {
+			err, erasedAt = cmp.Or(err, s.eraseFile(ctx, file)), time.Now()
+		}
+		if err = cmp.Or(file.GetStatus().Failure, err); err != nil && ctx.Err() == nil {
 			errorLog.Do(func() { s.node.logger.Error("the recovery log's tail file has failed", "error", err) })
 		}
-		if s.file.GetStatus().ID == 0 {
+		if file.GetStatus().ID == 0 {
 			return tailRetryInterval
 		}
 		return sampleInterval
 	})
 }
 
-func (s *tailServer) releaseFrames() error {
+func (s *tailServer) releaseFrames(file *tailFile) error {
 	if position := s.release.Load(); position != nil {
-		return s.file.Release(*position)
+		return file.Release(*position)
 	}
 	return nil
 }
 
-func (s *tailServer) eraseFrames(ctx context.Context) error {
-	if err := s.releaseFrames(); err != nil {
+func (s *tailServer) eraseFile(ctx context.Context, file *tailFile) error {
+	if err := s.releaseFrames(file); err != nil {
 		return err
 	}
-	return s.file.Erase(func() error { return wait.Sleep(ctx, tailErasurePause) })
+	return file.Erase(func() error { return wait.Sleep(ctx, tailErasurePause) })
+}
+
+// eraseFrames fails while the log directory may hold a former file.
+func (s *tailServer) eraseFrames(ctx context.Context) error {
+	file := s.file.Load()
+	if file.logDirectoryError != nil {
+		return fmt.Errorf("--log-dir may hold frames of the recovery log until the node is restarted: %w",
+			file.logDirectoryError)
+	}
+	return s.eraseFile(ctx, file)
 }
 
 // addReport does not wait for the disk.
 func (s *tailServer) addReport(report *wire.NodeReport) {
-	status := s.file.GetStatus()
+	file := s.file.Load()
+	status := file.GetStatus()
 	report.Tail = &statusapi.Tail{
 		ID: status.ID, SizeBytes: status.SizeBytes, PromisedEpoch: status.PromisedEpoch, Lineage: status.Lineage,
-		HasLogDirectory: s.hasLogDirectory,
+		HasLogDirectory: file.isInLogDirectory, DroppedIndex: status.DroppedIndex,
 	}
-	if status.Failure != nil {
-		report.Tail.Error = status.Failure.Error()
-	} else if status.BusyTime >= hungDuration {
-		report.Tail.Error = fmt.Sprintf("the tail file has completed no request for %v", hungDuration)
+	if err := findTailFailure(status); err != nil {
+		report.Tail.Error = err.Error()
+	}
+	if file.logDirectoryError != nil {
+		report.Tail.LogDirectoryError = file.logDirectoryError.Error()
 	}
 	report.NeedsErasure = report.NeedsErasure || (status.HasFrames && status.Failure == nil && report.DiskError == "")
 }
+
+func findTailFailure(status logtail.Status) error {
+	if status.Failure == nil && status.BusyTime >= hungDuration {
+		return errTailHung
+	}
+	return status.Failure
+}
+
+var errTailHung = fmt.Errorf("the tail file has completed no request for %v", hungDuration)

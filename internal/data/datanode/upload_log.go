@@ -38,12 +38,26 @@ func (n *node) openUploadLog(config *Config) {
 	n.store.OpenUploadLog(uploadlog.Options{
 		FS: n.logFS, Directory: config.Log.Directory, MarkerName: logdir.OwnerFileName,
 		SizeBytes: config.Log.getSizeBytes() - config.Log.getTailBytes(),
+		CountBorrowedBytes: func() int64 {
+			file := n.tail.file.Load()
+			if !file.isInLogDirectory {
+				return 0 // The former file may still be on the SSD.
+			}
+			return config.Log.computeSpareTailBytes(file.GetStatus().SizeBytes)
+		},
 	}, func(id model.BlobID) {
 		if reconciler := n.uploadLossHandler.Load(); reconciler != nil {
 			reconciler.ReportCorruption(id)
 		}
 	})
 	registerUploadLogMetrics(config.Metrics, n.store)
+}
+
+// computeSpareTailBytes returns the part of the tail file's share that the uploads may use, while the file has
+// fileBytes. They leave it room to grow by a quarter, and free further space within seconds.
+func (c LogConfig) computeSpareTailBytes(fileBytes int64) int64 {
+	const growthDivisor, minGrowthBytes = 4, 1 << 20
+	return max(0, c.getTailBytes()-fileBytes-max(fileBytes/growthDivisor, minGrowthBytes))
 }
 
 // drainFormerUploadLog empties the log in a directory that the node no longer uses.

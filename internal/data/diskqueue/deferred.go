@@ -3,22 +3,26 @@ package diskqueue
 import "time"
 
 const (
-	// deferredPieceTime is the transfer time of one piece, which ends with the record that reaches it.
-	deferredPieceTime = 32 * time.Millisecond
+	// deferredPieceTime bounds the transfer time of one piece, unless that has a single record. A full log needs
+	// the saved seeks of fullLogPieceTime more than the reads need the shorter wait.
+	deferredPieceTime = 40 * time.Millisecond
+	fullLogPieceTime  = 56 * time.Millisecond
 	// A write waits up to maxDeferredDelay for the rest of its piece.
 	maxDeferredDelay = 250 * time.Millisecond
 	// maxDeferredYieldTime bounds the time for which reads overtake one piece.
 	maxDeferredYieldTime = 250 * time.Millisecond
 	// Pieces share an fsync for up to maxUnsyncedTime.
 	maxUnsyncedTime = time.Second
+	// In a nearly full log, the unsynced pieces have at most the transfer time maxScarceUnsyncedTime.
+	maxScarceUnsyncedTime = 160 * time.Millisecond
 	// In a small log, one piece takes at most maxPiecePercent of the space, and the unsynced ones maxUnsyncedPercent.
 	maxPiecePercent    = 20
-	maxUnsyncedPercent = 40
+	maxUnsyncedPercent = 55
 	// A backlog above pressurePercent of the log adds 1/pressureDivisor of its transfer time to the queue time, and
 	// at most maxPressureCost.
 	pressurePercent = 40
-	pressureDivisor = 3
-	maxPressureCost = 40 * time.Millisecond
+	pressureDivisor = 6
+	maxPressureCost = 20 * time.Millisecond
 )
 
 // DeferredBacklog describes the writes that are durable in a log on another device, so that no client waits for them.
@@ -31,13 +35,15 @@ type DeferredBacklog struct {
 	UnsyncedTime  time.Duration
 	// LogBytes is the size of the log, or zero for one that takes no more writes.
 	LogBytes int64
+	// IsFull means that writes wait for space in the log, which the next fsync frees, and IsNearlyFull that they may.
+	IsFull, IsNearlyFull bool
 	// IsUrgent means that the log is failing, or that someone waits until it is empty.
 	IsUrgent bool
 }
 
 // DeferredPlan is the next step for deferred writes. Exactly one field is set.
 type DeferredPlan struct {
-	// PieceBytes is about the size of the write that starts now.
+	// PieceBytes bounds the write that starts now, unless that has a single record.
 	PieceBytes int64
 	NeedsSync  bool
 	// Delay is the time after which to plan again, unless the backlog changes before.
@@ -47,7 +53,11 @@ type DeferredPlan struct {
 // PlanDeferredWrite trades the seeks between reads and writes against the wait of a read behind one piece.
 // journal/upload-log.md has the measurements.
 func (s *Scheduler) PlanDeferredWrite(backlog DeferredBacklog) DeferredPlan {
-	pieceBytes := min(s.models[Write].estimateBytes(deferredPieceTime)+1, MaxRunBytes)
+	pieceTime := deferredPieceTime
+	if backlog.IsFull {
+		pieceTime = fullLogPieceTime
+	}
+	pieceBytes := min(s.models[Write].estimateBytes(pieceTime)+1, MaxRunBytes)
 	exceedsPercent := func(bytes, percent int64) bool {
 		return backlog.LogBytes > 0 && 100*bytes >= percent*backlog.LogBytes
 	}
@@ -55,13 +65,15 @@ func (s *Scheduler) PlanDeferredWrite(backlog DeferredBacklog) DeferredPlan {
 	if backlog.UnsyncedBytes > 0 {
 		plan.Delay = maxUnsyncedTime - backlog.UnsyncedTime
 		if plan.Delay <= 0 || exceedsPercent(backlog.UnsyncedBytes, maxUnsyncedPercent) ||
-			(backlog.IsUrgent && backlog.ReadyBytes == 0) {
+			(backlog.IsNearlyFull &&
+				s.models[Write].estimateTransferTime(backlog.UnsyncedBytes) >= maxScarceUnsyncedTime) ||
+			((backlog.IsUrgent || backlog.IsFull) && backlog.ReadyBytes == 0) {
 			return DeferredPlan{NeedsSync: true}
 		}
 	}
 	if backlog.ReadyBytes > 0 {
 		if backlog.ReadyBytes >= pieceBytes || exceedsPercent(backlog.ReadyBytes, maxPiecePercent) ||
-			backlog.Age >= maxDeferredDelay || backlog.IsUrgent {
+			backlog.Age >= maxDeferredDelay || backlog.IsUrgent || backlog.IsFull {
 			return DeferredPlan{PieceBytes: pieceBytes}
 		}
 		plan.Delay = min(plan.Delay, maxDeferredDelay-backlog.Age)

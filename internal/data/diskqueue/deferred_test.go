@@ -28,7 +28,12 @@ func TestDeferredWritesWaitForAPieceAndShareAnFsync(t *testing.T) {
 		{LogBytes: logBytes, UnsyncedBytes: 1000}:                                {Delay: maxUnsyncedTime},
 		{LogBytes: logBytes, UnsyncedBytes: 1000, UnsyncedTime: maxUnsyncedTime}: sync,
 		{LogBytes: logBytes, UnsyncedBytes: 1000, IsUrgent: true}:                sync,
-		{LogBytes: 2000, UnsyncedBytes: 1000, ReadyBytes: 1000}:                  sync,
+		{LogBytes: logBytes, IsFull: true, ReadyBytes: 1000, UnsyncedBytes: 1000}: {
+			PieceBytes: int64(fullLogPieceTime/10) + 1,
+		},
+		{LogBytes: logBytes, IsNearlyFull: true, ReadyBytes: 1, UnsyncedBytes: 50 << 20}: sync,
+		{LogBytes: logBytes, IsFull: true, UnsyncedBytes: 1000}:                          sync,
+		{LogBytes: 2000, UnsyncedBytes: 1200, ReadyBytes: 1000}:                          sync,
 	} {
 		require.Equal(t, expected, newHardDiskScheduler().PlanDeferredWrite(backlog), "%+v", backlog)
 	}
@@ -71,4 +76,30 @@ func TestFillingLogLengthensTheQueueTimeWithinABound(t *testing.T) {
 		require.Equal(t, expected, queue.scheduler.getWriteBacklogCost())
 		queue.unlockScheduler()
 	}
+}
+
+func TestBackgroundWorkDoesNotStartBetweenThePiecesOfAFillingLog(t *testing.T) {
+	for excessBytes, expected := range map[int64]bool{0: true, 1: false} {
+		s := newHardDiskScheduler()
+		s.commitsAtOnce, s.excessLoggedBytes = true, excessBytes
+		piece := &Operation{Class: Commit, Kind: Write, Bytes: 4e6, IsDeferred: true, OnDispatch: func(error) {}}
+		s.SubmitOperation(0, piece)
+		isStarted := false
+		s.SubmitOperation(0, &Operation{Class: Repair, Bytes: 2e6, OnDispatch: func(error) { isStarted = true }})
+		s.CompleteOperation(piece.cost, piece)
+		require.Equal(t, expected, isStarted)
+		s.TakeSample(time.Second)
+		require.True(t, isStarted)
+	}
+}
+
+func TestBackgroundWritesShareTheFsyncOfAFillingLog(t *testing.T) {
+	s := newHardDiskScheduler()
+	s.commitsAtOnce = true
+	backlog := CommitBacklog{BackgroundBytes: 1e6, IdleTime: maxUnsyncedTime / 2}
+	require.Zero(t, s.PlanCommit(0, backlog).Delay)
+	s.excessLoggedBytes = 1
+	require.Equal(t, maxUnsyncedTime/2, s.PlanCommit(0, backlog).Delay)
+	backlog.ClientBytes = 1
+	require.Zero(t, s.PlanCommit(0, backlog).Delay)
 }

@@ -29,7 +29,9 @@ func (u Utilization) GetTotal() (total float64) {
 }
 
 type loadMeter struct {
-	shares    Utilization
+	shares Utilization
+	// copyShare is the part of the share of Commit that has written background copies.
+	copyShare float64
 	updatedAt time.Duration
 }
 
@@ -41,9 +43,16 @@ func (m *loadMeter) getShares(now time.Duration) Utilization {
 	return shares
 }
 
-func (m *loadMeter) addDiskTime(now time.Duration, class Class, diskTime time.Duration) {
+func (m *loadMeter) addDiskTime(now time.Duration, operation *Operation, diskTime time.Duration) {
+	m.decayShares(now)
+	share := 1 - computeDecay(diskTime)
+	m.shares[operation.Class] += share
+	m.copyShare += share * float64(operation.CopiedBytes) / float64(max(operation.Bytes, 1))
+}
+
+func (m *loadMeter) decayShares(now time.Duration) {
+	m.copyShare *= computeDecay(now - m.updatedAt)
 	m.shares, m.updatedAt = m.getShares(now), now
-	m.shares[class] += 1 - computeDecay(diskTime)
 }
 
 func computeDecay(age time.Duration) float64 {
@@ -118,6 +127,7 @@ func (s *Scheduler) TakeSample(now time.Duration) Sample {
 	if s.activeCount > 0 {
 		sample.StallTime = max(now-s.progressAt, s.getOthersStallTime(now))
 	}
+	s.load.decayShares(now)   // An idle disk is no longer contended.
 	s.dispatchOperations(now) // A stalled disk has no other event that drops its expired reads.
 	return sample
 }

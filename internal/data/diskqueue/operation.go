@@ -58,8 +58,12 @@ type Operation struct {
 	Class Class
 	Kind  Kind
 	Bytes int64
+	// CopiedBytes is the part of a commit's Bytes that background work has supplied.
+	CopiedBytes int64
 	// IsFirstOfClass makes the operation overtake those of its class that wait. Its sender runs one at a time.
 	IsFirstOfClass bool
+	// HasWaited marks an operation of a commit whose clients have used up their time. No later read overtakes it.
+	HasWaited bool
 	// IsDeferred marks an operation of a commit for which no client waits. It yields to the reads (deferred.go).
 	IsDeferred bool
 	// Timeout, MaxQueueTime and Caller are optional, and apply to ClientRead only. Timeout is the time

@@ -22,6 +22,10 @@ type Queue struct {
 
 	mutex     sync.Mutex
 	scheduler *Scheduler
+	// lookaheadAt is the time of the last timer that scheduleLookahead has started.
+	lookaheadAt time.Duration
+	// hasIdleTimer is true while the timer of scheduleIdleDispatch runs.
+	hasIdleTimer bool
 }
 
 // New returns the queue of an idle disk.
@@ -40,6 +44,8 @@ func (q *Queue) unlockScheduler() {
 	q.waitingCost.Store(int64(current.waitingCost))
 	q.isMissHarmful.Store(q.scheduler.isMissHarmful())
 	q.isSeekBound.Store(q.scheduler.isSeekBound())
+	q.scheduleLookahead()
+	q.scheduleIdleDispatch()
 	q.mutex.Unlock()
 }
 
@@ -138,6 +144,8 @@ type Job struct {
 	operation  Operation
 	isActive   bool
 	dispatched chan error
+	// nextCopiedBytes is set by SetCopiedBytes.
+	nextCopiedBytes int64
 }
 
 // NewJob returns a job that has no operation yet.
@@ -150,14 +158,21 @@ func (q *Queue) NewJob(class Class) *Job {
 	return job
 }
 
-// NewLogJob returns a job of the class Commit whose operations overtake the waiting writes, but not the reads. It is
-// for the recovery log, on which every write of the cluster waits. journal/tail-file.md has the measurements.
+// NewLogJob returns a job of the class Commit whose operations overtake the waiting writes, but no earlier read. It
+// is for the recovery log, on which every write of the cluster waits. journal/tail-file.md has the measurements.
 func (q *Queue) NewLogJob() *Job {
 	job := q.NewJob(Commit)
 	if job != nil {
-		job.operation.IsFirstOfClass = true
+		job.operation.IsFirstOfClass, job.operation.HasWaited = true, true
 	}
 	return job
+}
+
+// SetHasWaited sets Operation.HasWaited for the job's further operations.
+func (j *Job) SetHasWaited(hasWaited bool) {
+	if j != nil {
+		j.operation.HasWaited = hasWaited
+	}
 }
 
 // RunOperation calls perform as the only operation of a job, and returns its error.
@@ -196,6 +211,7 @@ func (j *Job) awaitDispatch(kind Kind, bytes int64) error {
 	}
 	previous := j.operation
 	j.operation.Kind, j.operation.Bytes = kind, bytes
+	j.operation.CopiedBytes, j.nextCopiedBytes = j.nextCopiedBytes, 0
 	j.queue.scheduler.SubmitOperation(now, &j.operation)
 	if j.isActive {
 		j.queue.scheduler.CompleteOperation(now, &previous)

@@ -8,7 +8,8 @@
 //  1. A commit, or an operation whose class would otherwise fall below its floor. Only the client reads
 //     that arrived before it became due precede it, and only while they are few.
 //  2. The oldest client read. A read is refused or dropped if it would finish after its caller has left.
-//  3. The oldest operation of the first other class that has one, once the device is nearly idle.
+//  3. The oldest operation of the first other class that has one, once the device is nearly idle. contention.go has
+//     an exception.
 //
 // For example, a repair read of 20 ms has a floor of a tenth. It starts when no client read waits, or else
 // 180 ms after the previous one has finished. journal/disk-queue.md has the measurements.
@@ -60,6 +61,7 @@ type Scheduler struct {
 	// of the start that ended an idle period.
 	activeCount, activeReadCount           int
 	activeCost, activeReadCost, progressAt time.Duration
+	lastStartedKind                        Kind
 	// othersProgressAt is progressAt for the operations other than client reads.
 	othersProgressAt time.Duration
 
@@ -176,7 +178,7 @@ func (s *Scheduler) CompleteOperation(now time.Duration, operation *Operation) {
 	diskTime := now - s.progressAt
 	s.progressAt = now
 	s.models[operation.Kind].addSample(operation.Bytes, diskTime)
-	s.load.addDiskTime(now, operation.Class, diskTime)
+	s.load.addDiskTime(now, operation, diskTime)
 	s.health.addCompletion(operation, diskTime)
 	s.limit.addCompletion(now, operation, diskTime)
 	s.WithdrawOperation(now, operation)
@@ -214,7 +216,7 @@ func (s *Scheduler) startOperation(now time.Duration, operation *Operation) {
 		s.othersProgressAt = now
 	}
 	s.activeCount, s.activeCost = s.activeCount+1, s.activeCost+operation.cost
-	s.servedAt[operation.Class] = now + operation.cost
+	s.servedAt[operation.Class], s.lastStartedKind = now+operation.cost, operation.Kind
 	operation.OnDispatch(nil)
 }
 
@@ -240,7 +242,10 @@ func (s *Scheduler) selectClass(now time.Duration) (_ Class, isFound bool) {
 		hasRoom := s.activeReadCost < readWindow && s.activeReadCount < maxActiveOperations
 		return ClientRead, hasRoom && s.waiting[ClientRead].getFirst() != nil
 	}
-	if s.activeCost >= s.getWindow(now) || s.activeCount >= maxActiveOperations {
+	lookaheadAt := s.getLookaheadTime()
+	isEndingSoon := lookaheadAt != 0 && now >= lookaheadAt
+	isWindowFull := s.activeCost >= s.getWindow(now) || s.activeCount >= maxActiveOperations
+	if isWindowFull && !isEndingSoon {
 		return 0, false
 	}
 	// In a short queue, a read is not overtaken by work that became due after it was admitted.
@@ -250,13 +255,13 @@ func (s *Scheduler) selectClass(now time.Duration) (_ Class, isFound bool) {
 	}
 	for class := Commit; class < classCount; class++ {
 		if first := s.waiting[class].getFirst(); first != nil && s.getDueTime(first) <= dueBefore {
-			return class, true
+			return class, class == Commit || !isWindowFull
 		}
 	}
 	for class := range classCount {
 		if s.waiting[class].getFirst() != nil {
-			return class, class == ClientRead ||
-				(s.activeCost < negligibleDelay && (class <= Urgent || !s.isLongCommitImminent(now)))
+			return class, class == ClientRead || (class == Commit && isEndingSoon) ||
+				(s.activeCost < negligibleDelay && (class == Commit || s.mayUseIdleTime(now, class)))
 		}
 	}
 	return 0, false
@@ -266,7 +271,7 @@ func (s *Scheduler) selectClass(now time.Duration) (_ Class, isFound bool) {
 // submitted. Any later event ends this state, also if that commit never comes.
 func (s *Scheduler) isLongCommitImminent(now time.Duration) bool {
 	return s.commitsAtOnce && now == s.othersProgressAt &&
-		s.models[Write].estimateTransferTime(s.queuedWriteBytes) > runTime/2
+		(s.excessLoggedBytes > 0 || s.models[Write].estimateTransferTime(s.queuedWriteBytes) > runTime/2)
 }
 
 // getOthersStallTime returns for how long operations other than client reads have been active without a completion.
@@ -299,8 +304,11 @@ func (s *Scheduler) getDueTime(first *Operation) time.Duration {
 	}
 	// A commit has already waited for further writes. It yields briefly, because a GET has the lower latency limit,
 	// and beyond that only to a backlog of reads, down to its floor.
-	exceedsFloor := s.load.shares[first.Class]*float64(floorDivisors[first.Class]) >= 1
+	exceedsFloor := s.exceedsFloor(first.Class)
 	if first.Class == Commit && (!exceedsFloor || s.waiting[ClientRead].cost < maxShortQueueTime) {
+		if first.HasWaited {
+			return first.submittedAt
+		}
 		yieldTime := min(s.EstimateCost(Sync, 0), maxCommitYieldTime)
 		if s.commitsAtOnce {
 			yieldTime *= 2 // Its writes have spent none of their time on a delay.

@@ -247,7 +247,7 @@ func TestCopiesAreWrittenBeforeTheirCommitWhileNoReadWaits(t *testing.T) {
 
 func TestClassAboveItsFloorOvertakesNoRead(t *testing.T) {
 	f := newModelFixture(diskmodel.Simple)
-	f.load.addDiskTime(f.now, Repair, time.Second)
+	f.load.addDiskTime(f.now, &Operation{Class: Repair}, time.Second)
 	var order []Class
 	for _, class := range []Class{Commit, Repair, ClientRead} {
 		operation := Operation{Class: class, Bytes: thumbnailBytes}
@@ -297,7 +297,7 @@ func TestDisabledCommitDelayAppliesOnlyToClientWrites(t *testing.T) {
 	for range 100 {
 		queue.scheduler.models[Sync].addSample(0, 15*time.Millisecond)
 	}
-	queue.scheduler.load.addDiskTime(0, Repair, 3*time.Second)
+	queue.scheduler.load.addDiskTime(0, &Operation{Class: Repair}, 3*time.Second)
 	require.Positive(t, queue.scheduler.PlanCommit(0, CommitBacklog{ClientBytes: 1}).Delay)
 	queue.DisableCommitDelay()
 	require.Zero(t, queue.scheduler.PlanCommit(0, CommitBacklog{ClientBytes: 1}).Delay)
@@ -371,4 +371,53 @@ func TestCommitWaitsForTheEndOfItsSlot(t *testing.T) {
 	require.Equal(t, backlog.SlotTime, f.PlanCommit(f.now, backlog).Delay)
 	backlog.ClientWaitTime = commitLatencyGoal
 	require.Zero(t, f.PlanCommit(f.now, backlog).Delay, "a write from before the slot has waited long enough")
+}
+
+func TestLargeRecordIsWrittenJustBeforeTheEndOfItsSlot(t *testing.T) {
+	s := newHardDiskScheduler()
+	backlog := CommitBacklog{ClientBytes: 1e6, HasSlot: true, SlotTime: 70 * time.Millisecond, HasLargeRecord: true}
+	leadTime := s.EstimateCost(Write, backlog.ClientBytes) + earlyWriteMargin
+	plan := s.PlanCommit(0, backlog)
+	require.False(t, plan.WritesClientsEarly)
+	require.Equal(t, backlog.SlotTime-leadTime, plan.Delay)
+
+	backlog.SlotTime = leadTime
+	plan = s.PlanCommit(0, backlog)
+	require.True(t, plan.WritesClientsEarly)
+	require.Equal(t, leadTime, plan.Delay, "the fsync waits for the slot's end")
+	require.False(t, plan.EndsSlot)
+
+	backlog.SlotTime = 0
+	plan = s.PlanCommit(0, backlog)
+	require.Zero(t, plan.Delay)
+	require.True(t, plan.EndsSlot)
+}
+
+func TestNoLaterReadOvertakesACommitThatHasWaited(t *testing.T) {
+	for _, hasWaited := range []bool{false, true} {
+		s := newHardDiskScheduler()
+		var started []*Operation
+		submit := func(now time.Duration, operation *Operation) *Operation {
+			operation.OnDispatch = func(error) { started = append(started, operation) }
+			s.SubmitOperation(now, operation)
+			return operation
+		}
+		active := submit(0, &Operation{Class: ClientRead, Bytes: 1e6})
+		commit := submit(time.Millisecond, &Operation{Class: Commit, Kind: Sync, HasWaited: hasWaited})
+		submit(2*time.Millisecond, &Operation{Class: ClientRead})
+		s.CompleteOperation(active.cost, active)
+		require.Equal(t, hasWaited, started[1] == commit)
+	}
+}
+
+func TestOnlyLargeWritesOfASlotPrecedeItsEnd(t *testing.T) {
+	s := newHardDiskScheduler()
+	backlog := CommitBacklog{ClientBytes: 1e6, HasSlot: true, SlotTime: 70 * time.Millisecond}
+	require.False(t, s.PlanCommit(0, backlog).WritesClientsEarly)
+	backlog.ClientBytes = 3e6
+	require.True(t, s.PlanCommit(0, backlog).WritesClientsEarly)
+	backlog.ClientBytes, backlog.HasUnsyncedClients = 0, true
+	plan := s.PlanCommit(0, backlog)
+	require.False(t, plan.WritesClientsEarly)
+	require.Equal(t, backlog.SlotTime, plan.Delay, "the fsync still waits for the slot's end")
 }

@@ -1,9 +1,3 @@
-// Package flashcache keeps copies of a disk's blobs in a directory on flash.
-//
-// The cache is disposable. The disk's catalog decides which blobs exist, every byte that is read is verified
-// against that catalog, and any fault of the flash is a miss. No method but WaitUntilErased and Close waits for
-// the flash: one goroutine performs all writes (writer.go), and each read has a timeout (read.go).
-// Package policy decides what the cache holds.
 package flashcache
 
 import (

@@ -1,6 +1,6 @@
 package flashcache
 
-// docs/formats.md specifies the files of a region.
+// The package comment specifies the files of a region.
 
 import (
 	"encoding/binary"

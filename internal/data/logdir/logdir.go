@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/fsync"
+	"photostore/internal/base/hungfs"
 	"photostore/internal/base/nodedir"
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/uploadlog"
@@ -44,10 +45,10 @@ func markUnavailable(err error) error {
 }
 
 func isDeviceError(err error) bool {
-	return slices.ContainsFunc([]syscall.Errno{
+	return slices.ContainsFunc([]error{
 		syscall.EIO, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, syscall.ENODEV, syscall.ENXIO, syscall.EUCLEAN,
-		syscall.EBADMSG,
-	}, func(target syscall.Errno) bool { return errors.Is(err, target) })
+		syscall.EBADMSG, hungfs.ErrHung,
+	}, func(target error) bool { return errors.Is(err, target) })
 }
 
 // binding is the content of the log directory's file.
@@ -80,30 +81,46 @@ type Options struct {
 
 // Open creates and locks the log directory, and brings the files from the former one if that differs.
 func Open(options Options) (_ io.Closer, err error) {
-	current, lock := binding{Disk: options.Disk}, io.Closer(io.NopCloser(nil))
+	current := claim{binding{Disk: options.Disk}, io.NopCloser(nil)}
 	if options.Path != "" {
-		if current, lock, err = options.claimDirectory(); err != nil {
+		if current, err = options.runClaim((*Options).claimDirectory); err != nil {
 			if isDeviceError(err) && !errors.Is(err, ErrUnavailable) {
 				err = markUnavailable(err)
 			}
 			return nil, fmt.Errorf("--log-dir %s: %w", options.Path, err)
 		}
 	}
-	if err := options.switchDirectory(current); err != nil {
-		return nil, errors.Join(err, lock.Close())
+	if err := options.switchDirectory(current.binding); err != nil {
+		return nil, errors.Join(err, current.lock.Close())
 	}
-	return lock, nil
+	return current.lock, nil
 }
 
-func (o *Options) claimDirectory() (owner binding, lock io.Closer, err error) {
+// claim is a locked log directory.
+type claim struct {
+	binding
+	lock io.Closer
+}
+
+// runClaim calls lockDirectory, and returns hungfs.ErrHung if the SSD hangs.
+func (o *Options) runClaim(lockDirectory func(*Options) (claim, error)) (claim, error) {
+	bounded := *o
+	return hungfs.Run(o.FS, func(view vfs.FS) (claim, error) {
+		bounded.FS = view
+		return lockDirectory(&bounded)
+	}, func(late claim) { _ = late.lock.Close() }) // Nobody is left to receive the error.
+}
+
+func (o *Options) claimDirectory() (claim, error) {
 	if _, _, err := o.checkOwner(); err != nil {
-		return binding{}, nil, err // Even the lock would change a directory that is not this disk's.
+		return claim{}, err // Even the lock would change a directory that is not this disk's.
 	}
 	if err := fsync.CreateDirectory(o.FS, o.Path); err != nil {
-		return binding{}, nil, err
+		return claim{}, err
 	}
-	if lock, err = o.FS.Lock(o.FS.PathJoin(o.Path, lockFileName)); err != nil {
-		return binding{}, nil, fmt.Errorf("lock the directory (is another process using it?): %w", err)
+	lock, err := o.FS.Lock(o.FS.PathJoin(o.Path, lockFileName))
+	if err != nil {
+		return claim{}, fmt.Errorf("lock the directory (is another process using it?): %w", err)
 	}
 	owner, isNew, err := o.checkOwner()
 	if err == nil && isNew {
@@ -111,10 +128,10 @@ func (o *Options) claimDirectory() (owner binding, lock io.Closer, err error) {
 		err = o.writeFile(o.FS.PathJoin(o.Path, OwnerFileName), reference{binding: owner})
 	}
 	if err != nil {
-		return binding{}, nil, errors.Join(err, lock.Close())
+		return claim{}, errors.Join(err, lock.Close())
 	}
 	owner.Path = o.Path
-	return owner, lock, nil
+	return claim{owner, lock}, nil
 }
 
 func (o *Options) checkOwner() (owner binding, isNew bool, err error) {
@@ -175,20 +192,27 @@ func ListLostDirectories(options Options) []string {
 
 func (o *Options) moveFiles(former, current binding) (isLost bool, _ error) {
 	if former.ID != 0 {
-		owner, err := o.readFile(o.FS.PathJoin(former.Path, OwnerFileName))
-		if err != nil || owner.ID != former.ID {
+		claimed, err := o.runClaim(func(o *Options) (claim, error) { return o.claimFormerDirectory(former) })
+		if errors.Is(err, ErrUnavailable) || errors.Is(err, hungfs.ErrHung) {
 			o.Logger.Error("the former log directory is missing or was exchanged; its files count as lost",
 				"path", former.Path, "error", err)
 			return true, nil
-		}
-		lock, err := o.FS.Lock(o.FS.PathJoin(former.Path, lockFileName))
-		if err != nil {
+		} else if err != nil {
 			return false, fmt.Errorf("lock the former log directory %s; unmount it if its files cannot be moved: %w",
 				former.Path, err)
 		}
-		defer lock.Close()
+		defer claimed.lock.Close()
 	}
 	return false, o.MoveFiles(o.getDirectory(former), o.getDirectory(current))
+}
+
+func (o *Options) claimFormerDirectory(former binding) (claim, error) {
+	owner, err := o.readFile(o.FS.PathJoin(former.Path, OwnerFileName))
+	if err != nil || owner.ID != former.ID {
+		return claim{}, cmp.Or(markUnavailable(err), ErrUnavailable)
+	}
+	lock, err := o.FS.Lock(o.FS.PathJoin(former.Path, lockFileName))
+	return claim{former, lock}, err
 }
 
 func (o *Options) getDirectory(bound binding) string {

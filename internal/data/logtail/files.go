@@ -2,7 +2,6 @@ package logtail
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"syscall"
 
@@ -130,6 +129,7 @@ func (t *Tail) openFile() error {
 	if err = errors.Join(markerErr, err); err != nil {
 		return t.describeError(err)
 	}
+	syncedSequence = max(syncedSequence, t.options.MinSequence)
 	isComplete, sequence := loaded.isComplete(syncedSequence), max(loaded.state.Sequence, syncedSequence)
 	if len(loaded.live) == 0 || loaded.state.Disk != t.options.Disk {
 		if sequence > 0 || len(loaded.pages.states) > 0 {
@@ -142,7 +142,7 @@ func (t *Tail) openFile() error {
 	if t.failure = nil; isComplete {
 		return t.reopenFiles()
 	}
-	t.options.Logger.Error("the tail file is damaged, and continues under a new ID", "path",
+	t.options.Logger.Error("the tail file is damaged or outdated, and continues under a new ID", "path",
 		t.options.getPath(FileName))
 	t.state.Sequence = sequence
 	if err = t.files.open(t.options); err == nil {
@@ -243,36 +243,4 @@ func (t *Tail) describeError(err error) error {
 		return model.Errorf(model.CodeDiskFull, "the tail file in %s: %v", t.options.Directory, err)
 	}
 	return model.Errorf(model.CodeUnavailable, "the tail file in %s: %v", t.options.Directory, err)
-}
-
-// Move transfers the file, if source has one, with its TailID. Neither directory may have an open Tail.
-// After an interruption, the caller repeats it before it opens either.
-func Move(fileSystem vfs.FS, source, destination string) error {
-	from, to := Options{FS: fileSystem, Directory: source}, Options{FS: fileSystem, Directory: destination}
-	if _, err := fileSystem.Stat(from.getPath(FileName)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	syncedSequence, err := readMarker(from)
-	if err == nil {
-		err = fsync.WriteFile(fileSystem, to.getPath(markerFileName), encodeEnvelope(codec.Marshal(syncedSequence)))
-	}
-	if err == nil {
-		err = replaceFile(to, FileName, func(path string) error {
-			return vfs.Copy(fileSystem, from.getPath(FileName), path)
-		})
-	}
-	if err == nil {
-		err = fsync.SyncDirectory(fileSystem, destination)
-	}
-	if err == nil {
-		err = fileSystem.Remove(from.getPath(FileName))
-	}
-	if err == nil {
-		_ = fileSystem.Remove(from.getPath(markerFileName)) // It holds only a number.
-		err = fsync.SyncDirectory(fileSystem, source)
-	}
-	if err != nil {
-		return fmt.Errorf("move the tail file from %s to %s: %w", source, destination, err)
-	}
-	return nil
 }

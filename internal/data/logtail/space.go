@@ -17,7 +17,8 @@ const (
 )
 
 // writeRecord makes the state that edit leaves durable, together with frame, which may be nil.
-func (t *Tail) writeRecord(frame *recoverylog.Frame, edit func(next *state)) error {
+func (t *Tail) writeRecord(frame *recoverylog.Frame, edit func(next *state)) (err error) {
+	defer func() { t.lacksSpace = model.CodeOf(err) == model.CodeDiskFull }()
 	for t.failure == nil {
 		next := record{State: t.state, Frame: frame}
 		next.State.Sequence++

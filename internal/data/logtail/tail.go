@@ -1,14 +1,3 @@
-// Package logtail keeps a data node's part of the recovery log: its promised epoch, the greatest header that it
-// was sent, and the frames that no segment covers yet.
-//
-// The file is a ring of page-aligned, checksummed records. Its pages are written with zeros before their first use,
-// so an append is one write and one flush, and changes no metadata of the file system. A record is written only to
-// pages that the previous one does not need, and so a power loss leaves one of the two in force.
-//
-// A node that has forgotten anything must not answer under its former recoverylog.TailID. The sequence numbers show
-// a missing record, except the last, which could equally be a torn write. After each flush its number therefore goes
-// to a second file. That write is not synced: it proves the flush if it survives, and costs no I/O until writeback.
-// journal/tail-file.md has the alternatives.
 package logtail
 
 import (
@@ -42,6 +31,8 @@ type Options struct {
 	Disk      model.DiskID
 	// MaxSizeBytes bounds the growth of the file, unless a single frame needs more.
 	MaxSizeBytes int64
+	// MinSequence is that of DataDirectory, for a file in a log directory.
+	MinSequence uint64
 	// Queue is nil unless the file is on the data disk.
 	Queue  *diskqueue.Queue
 	Logger *slog.Logger
@@ -52,9 +43,10 @@ type Options struct {
 // Tail is safe for concurrent use. It starts no goroutine.
 type Tail struct {
 	options Options
-	status  atomic.Pointer[Status]
+	status  atomic.Pointer[snapshot]
 	// busySince is the time at which the holder of mutex took it, or nil.
-	busySince atomic.Pointer[time.Time]
+	busySince   atomic.Pointer[time.Time]
+	isEvacuated atomic.Bool
 
 	mutex sync.Mutex
 	// content is durable. Its state is zero until the file is loaded and has a valid TailID.
@@ -65,6 +57,9 @@ type Tail struct {
 	failure error
 	// isDiskFull means that the last attempt to grow the file has failed.
 	isDiskFull bool
+	lacksSpace bool
+	// probedSequence is that of the state at the last call of Probe.
+	probedSequence uint64
 }
 
 // Status describes a Tail.
@@ -80,6 +75,17 @@ type Status struct {
 	Failure   error
 	// BusyTime is the age of the operation in progress.
 	BusyTime time.Duration
+	// LacksSpace means that the last record did not fit in the file or on its disk.
+	LacksSpace bool
+	// DroppedIndex, unless zero, ends the last frame that was overwritten or evacuated before a segment covered it.
+	DroppedIndex uint64
+}
+
+// snapshot is a Tail after its last operation.
+type snapshot struct {
+	Status
+	state         state
+	hasLiveFrames bool
 }
 
 // Open loads or creates the file. If that fails, GetStatus has the cause, and Maintain tries again.
@@ -101,11 +107,11 @@ func (t *Tail) lock() (unlock func()) {
 	t.mutex.Lock()
 	t.busySince.Store(new(time.Now()))
 	return func() {
-		status := &Status{
+		status := &snapshot{state: t.state, hasLiveFrames: t.hasLiveFrames(), Status: Status{
 			ID: t.state.Tail, SizeBytes: int64(len(t.pages.states)) * pageSize, Failure: t.failure,
-			HasFrames:     t.hasLiveFrames() || slices.Contains(t.pages.states, pageStale),
-			PromisedEpoch: t.state.PromisedEpoch,
-		}
+			PromisedEpoch: t.state.PromisedEpoch, LacksSpace: t.lacksSpace, DroppedIndex: t.state.Overwritten.Index,
+		}}
+		status.HasFrames = status.hasLiveFrames || slices.Contains(t.pages.states, pageStale)
 		if t.state.Newest != nil {
 			status.Lineage = new(t.state.Newest.Lineage)
 		}
@@ -121,7 +127,7 @@ func (t *Tail) hasLiveFrames() bool {
 
 // GetStatus does not wait for the disk.
 func (t *Tail) GetStatus() Status {
-	status := *t.status.Load()
+	status := t.status.Load().Status
 	if since := t.busySince.Load(); since != nil {
 		status.BusyTime = time.Since(*since)
 	}
@@ -129,7 +135,8 @@ func (t *Tail) GetStatus() Status {
 }
 
 // Append implements wire.MethodAppendFrame. The frame is durable on return, unless the result refuses it.
-func (t *Tail) Append(request *wire.AppendFrameRequest) (*wire.TailState, error) {
+func (t *Tail) Append(request *wire.AppendFrameRequest) (_ *wire.TailState, err error) {
+	defer t.refuseIfEvacuated(&err)
 	defer t.lock()()
 	header := &request.Frame.Header
 	if err := t.selectCluster(header.Cluster); err != nil {
@@ -142,7 +149,7 @@ func (t *Tail) Append(request *wire.AppendFrameRequest) (*wire.TailState, error)
 	if header.Epoch < t.state.PromisedEpoch {
 		return t.describeState(), nil
 	}
-	err := t.writeRecord(&request.Frame, func(next *state) {
+	err = t.writeRecord(&request.Frame, func(next *state) {
 		next.Cluster, next.PromisedEpoch = header.Cluster, header.Epoch
 		if next.Newest == nil || header.Compare(next.Newest) >= 0 {
 			next.Newest = header
@@ -189,7 +196,8 @@ func (t *Tail) dropFrames(next *state, isUnneeded func(recoverylog.Position) boo
 }
 
 // Seal implements wire.MethodSealTail.
-func (t *Tail) Seal(request *wire.SealTailRequest) (*wire.TailState, error) {
+func (t *Tail) Seal(request *wire.SealTailRequest) (_ *wire.TailState, err error) {
+	defer t.refuseIfEvacuated(&err)
 	defer t.lock()()
 	if request.Epoch == 0 {
 		if t.state.Tail == 0 {

@@ -419,15 +419,15 @@ func TestInterruptedMoveKeepsTheID(t *testing.T) {
 		id := f.appendFrame(1, 1, 0, 100).Tail
 		require.NoError(t, fsync.CreateDirectory(f.files, destination))
 		remainingCount := failureAt
-		isMoved = Move(errorfs.Wrap(f.files, errorfs.InjectorFunc(func(errorfs.Op) error {
+		isMoved = DataDirectory{errorfs.Wrap(f.files, errorfs.InjectorFunc(func(errorfs.Op) error {
 			if remainingCount--; remainingCount < 0 {
 				return errorfs.ErrInjected
 			}
 			return nil
-		})), testDirectory, destination) == nil
+		})), testDirectory}.Move(testDirectory, destination) == nil
 
 		f.files = f.files.CrashClone(vfs.CrashCloneCfg{})
-		require.NoError(t, Move(f.files, testDirectory, destination))
+		require.NoError(t, DataDirectory{f.files, testDirectory}.Move(testDirectory, destination))
 		f.Tail = Open(buildOptions(f.files, destination, MaxSizeBytes))
 		require.Equal(t, id, f.GetStatus().ID)
 		require.Equal(t, []uint64{1}, f.listIndexes(0))

@@ -39,8 +39,6 @@ type backfillTask struct {
 	isDone     bool
 	// pending is the work that the last page showed and the quota did not allow.
 	pending stepQuota
-	// lostCopyCount is the number of live copies that the partition lacks.
-	lostCopyCount int
 
 	// firstFailure is the first blob that this attempt could not copy, and the start of the next.
 	firstFailure *model.BlobID
@@ -226,6 +224,7 @@ func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 	}
 	if len(pulls) > 0 {
 		copiedBytes := r.copyBlobs(ctx, pulls)
+		r.encoding.hasTurn = true
 		b.rateCap.ChargeBytes(start, copiedBytes, r.settings.BackgroundBytesPerSecond)
 		if end := r.Clock(); hasClients && available.blobs == 0 {
 			// Small blobs cost mostly CPU time, of which this leaves half to the clients.
@@ -255,25 +254,29 @@ func (r *Reconciler) backfillPartitions(ctx context.Context) error {
 func (r *Reconciler) planPulls(task *backfillTask, result *comparison, available *stepQuota) []*pull {
 	var pulls []*pull
 	sources, equalCount := listSources(result.page, r.assignment.Node.ID)
-	task.pending, task.lostCopyCount = stepQuota{}, 0
+	task.pending = stepQuota{}
+	lostCopyCount, readCount := 0, int64(1)
 	if task.assigned.IsRepair {
-		task.lostCopyCount = max(1, len(result.page.Record.Owners)-equalCount)
+		lostCopyCount = max(1, len(result.page.Record.Owners)-equalCount)
+		// The repair of a fragment reads as many others as its code has data.
+		readCount = max(1, int64(result.page.Record.Code.DataCount))
 	}
 	sources, equalCount = preferLocalSources(&result.page.Record, sources, equalCount, r.Zone)
 	for _, ref := range result.missing {
 		if !available.isEmpty() {
-			available.bytes, available.blobs = available.bytes-int64(ref.Size), available.blobs-1
+			available.bytes, available.blobs = available.bytes-readCount*int64(ref.Size), available.blobs-1
 			reader := result.page.Record.SelectPreferredReader(ref.ID, func(ring.Owner) bool { return true })
 			pulls = append(pulls, &pull{
-				task: task, ref: ref, sources: sources, equalCount: equalCount,
-				isPreferredReader: reader == r.assignment.Node.ID,
+				task: task, ref: ref, sources: sources, equalCount: equalCount, lostCopyCount: lostCopyCount,
+				isPreferredReader: reader == r.assignment.Node.ID && !ref.ID.IsFragment(),
 			})
 			continue
 		}
 		if task.pending.blobs == 0 {
 			task.from, task.pageSize = ref.ID, min(max(task.pageSize/2, 2*len(pulls), minPageSize), maxPageSize)
 		}
-		task.pending.bytes, task.pending.blobs = task.pending.bytes+max(1, int64(ref.Size)), task.pending.blobs+1
+		task.pending.bytes += max(1, readCount*int64(ref.Size))
+		task.pending.blobs++
 	}
 	return pulls
 }
@@ -293,7 +296,7 @@ func (r *Reconciler) recordPull(p *pull) {
 	task.failures.addFailure(id, p.err == nil && task.missingCounts[id] > 0)
 	if p.err == nil {
 		r.recordMissingBlob(task, id)
-		p.err = model.Errorf(model.CodeBlobMissing, "every holder reports it missing")
+		p.err = errMissingEverywhere
 	}
 	task.lacksSource = true
 	if task.firstFailure == nil || task.blocker == "" {

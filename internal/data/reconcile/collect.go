@@ -11,6 +11,7 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/wire"
 )
 
 const (
@@ -42,7 +43,8 @@ type collectionTask struct {
 	kind  collectionKind
 	dueAt time.Time
 	// backoff spaces the attempts of a deferred drop.
-	backoff wait.Backoff
+	backoff    wait.Backoff
+	isDeferred bool
 }
 
 type collectionState struct {
@@ -63,6 +65,19 @@ type collectionState struct {
 	// position within the generation DeletionCursor.
 	deletionsDueAt time.Time
 	deletionsAfter *model.BlobID
+	// readCount counts the views that collectGarbage and applyDeletionLog have acted on.
+	readCount uint64
+}
+
+func (r *Reconciler) describeCollection() wire.CollectionProgress {
+	c := &r.collection
+	isNewDrop := func(task *collectionTask) bool { return task.kind == collectDrop && !task.isDeferred }
+	return wire.CollectionProgress{
+		SweptFloor: r.checkpoint.SweptFloor, DeletionCursor: r.checkpoint.DeletionCursor, ReadCount: c.readCount,
+		IsEnabled: r.settings.CollectionEnabled,
+		HasUnscannedPartitions: c.auditCount > 0 || !r.Clock().Before(c.auditAt) ||
+			(len(c.dropping) > 0 && slices.ContainsFunc(c.tasks, isNewDrop)),
+	}
 }
 
 // planCollection turns a new floor, a new assignment and the passing of time into tasks.
@@ -234,6 +249,7 @@ func (r *Reconciler) collectGarbage(ctx context.Context) error {
 	if !v.isDeletionAllowed {
 		return errCollectionDisabled
 	}
+	c.readCount++
 	var unfinished, deferred []*collectionTask
 	for index, result := range comparisons {
 		task := c.tasks[index]
@@ -241,7 +257,7 @@ func (r *Reconciler) collectGarbage(ctx context.Context) error {
 			r.losses[task.partition] = struct{}{}
 		}
 		if task.kind == collectDrop && result.isDropDeferred && r.hasBlobs(task.partition, 0, unboundedGeneration) {
-			task.dueAt = now.Add(task.backoff.Advance(minDropRetryDelay, maxDropRetryDelay))
+			task.dueAt, task.isDeferred = now.Add(task.backoff.Advance(minDropRetryDelay, maxDropRetryDelay)), true
 			deferred = append(deferred, task)
 			continue
 		}
@@ -306,9 +322,10 @@ func (r *Reconciler) applyDeletionLog(ctx context.Context) error {
 		return errCollectionDisabled
 	}
 	page := v.results[0].Deletions
-	if err := r.deleteBlobs(v, page.Blobs, reasonPurged); err != nil {
+	if err := r.deletePurgedBlobs(v, page.Blobs); err != nil {
 		return err
 	}
+	c.readCount++
 	switch {
 	case page.IsExpired:
 		r.Logger.Info("the deletion log has expired; comparing all digests", "generation", query.Generation)

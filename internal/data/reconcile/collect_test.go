@@ -9,6 +9,7 @@ import (
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
 )
 
@@ -51,6 +52,27 @@ func TestNodeThatMissedTheDeletionLogComparesDigests(t *testing.T) {
 	f.getNode(1).isUnreachable = false
 	f.runFor(5 * time.Second)
 	f.requireConverged()
+}
+
+func TestCollectionProgressShowsThatANodeIsBehindUntilItHasCaughtUp(t *testing.T) {
+	f := newFixture(t, 2)
+	refs := f.writeBlobs(40, 100)
+	f.passGrace()
+	node := f.getNode(1)
+	before := node.reconciler.GetProgress().Collection
+	node.isUnreachable = true
+	f.purgeBlobs(refs...)
+	f.passGrace()
+	require.Equal(t, before, node.reconciler.GetProgress().Collection)
+
+	node.isUnreachable = false
+	f.passGenerations(1)
+	f.requireConverged()
+	after := node.reconciler.GetProgress().Collection
+	require.Greater(t, after.ReadCount, before.ReadCount)
+	require.Equal(t, wire.CollectionProgress{
+		SweptFloor: f.state.Floor, DeletionCursor: f.state.Generation, ReadCount: after.ReadCount, IsEnabled: true,
+	}, after)
 }
 
 func TestLateWriteIsCollected(t *testing.T) {

@@ -72,7 +72,7 @@ func (f *fetchPlan) startFetch() *Fetch {
 		p.isRequested = true
 		p.removeSource(slices.IndexFunc(p.sources, func(node *ring.Node) bool { return node.ID == best.node.ID }))
 		fetch.pulls, request.Blobs = append(fetch.pulls, p), append(request.Blobs, p.ref)
-		request.LostCopyCount = max(request.LostCopyCount, p.task.lostCopyCount)
+		request.LostCopyCount = max(request.LostCopyCount, p.lostCopyCount)
 	}
 	return fetch
 }

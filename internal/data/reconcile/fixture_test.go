@@ -42,6 +42,8 @@ type fixture struct {
 	placementMap *ring.Map
 	blobs        map[model.BlobID]model.BlobRef
 	deletionLog  map[model.Generation][]model.BlobID
+	// stripe, unless nil, is that of every fragment in blobs.
+	stripe *model.Stripe
 	// expiredBelow is the first generation whose deletion log is kept.
 	expiredBelow model.Generation
 	// editAnswer, if set, changes each answer of the index before it is returned.
@@ -218,7 +220,8 @@ func (f *fixture) sendHeartbeat(node *testNode) {
 	reply := &wire.HeartbeatReply{State: f.state, Settings: f.settings}
 	if node.epoch != f.placementMap.GetEpoch() {
 		node.epoch = f.placementMap.GetEpoch()
-		reply.Assignment = f.placementMap.BuildAssignment(f.placementMap.GetNode(node.id), f.placementMap.Partitions())
+		reply.Assignment = f.placementMap.BuildAssignment(f.placementMap.GetNode(node.id),
+			f.placementMap.PartitionsAndSlots())
 	}
 	node.reconciler.ObserveHeartbeat(reply)
 }
@@ -307,6 +310,8 @@ func (f *fixture) QueryAll(
 		case query.MapSince != nil:
 			results[index].Map = f.placementMap.DeltaSince(*query.MapSince)
 		case query.DataKeys:
+		case len(query.Stripes) > 0:
+			results[index].Stripes = slices.Repeat([]*model.Stripe{f.stripe}, len(query.Stripes))
 		case query.Partition != nil:
 			results[index].Partition = f.readPartition(query.Partition)
 		default:

@@ -16,7 +16,7 @@ import (
 
 // hiddenRecordCheck is the position of the pass over all partitions that shows this.
 type hiddenRecordCheck struct {
-	partition int
+	partition model.PartitionID
 	retryAt   time.Time
 	backoff   wait.Backoff
 }
@@ -31,12 +31,17 @@ func (r *Reconciler) getHiddenRecordDueTime() time.Time {
 	return r.earliestDropAt
 }
 
-// checkHiddenRecords advances the pass up to the first partition that lacks a verified copy.
+// checkHiddenRecords advances the pass up to the first partition or slot that lacks a verified copy.
 func (r *Reconciler) checkHiddenRecords(ctx context.Context) error {
-	check, partitionCount := &r.collection.hiddenRecords, r.Store.GetIdentity().PartitionCount
-	queries := make([]indexquery.Query, min(partitionCount-check.partition, maxScansPerRead))
+	check, partitionCount := &r.collection.hiddenRecords, model.PartitionID(r.Store.GetIdentity().PartitionCount)
+	end := partitionCount
+	if check.partition >= partitionCount {
+		check.partition = max(check.partition, model.FirstSlotPartition)
+		end = model.GroupID(model.MaxGroupCount).GetSlotPartition(0)
+	}
+	queries := make([]indexquery.Query, min(end-check.partition, maxScansPerRead))
 	for index := range queries {
-		queries[index].Partition = &indexquery.PartitionQuery{Partition: model.PartitionID(check.partition + index)}
+		queries[index].Partition = &indexquery.PartitionQuery{Partition: check.partition + model.PartitionID(index)}
 	}
 	v, err := r.readView(ctx, queries)
 	if err != nil {
@@ -45,15 +50,23 @@ func (r *Reconciler) checkHiddenRecords(ctx context.Context) error {
 	if !v.isDeletionAllowed {
 		return errCollectionDisabled
 	}
+	isDone := v.state.Format < model.Format5 && check.partition+model.PartitionID(len(queries)) == partitionCount
 	for _, result := range v.results {
 		page := result.Partition
-		if ring.CountVerifiedCopies(&page.Record, page.Holders) < max(1, len(page.Record.Owners)) {
+		record := &page.Record
+		if record.ID.IsSlot() && record.ID%model.GroupStride == 0 && record.Code == (model.StripeCode{}) {
+			isDone = true // The map has no such group.
+			break
+		}
+		isUnused := record.ID.IsSlot() && len(record.Owners) == 0
+		if page.IsGroupAtRisk ||
+			(!isUnused && ring.CountVerifiedCopies(record, page.Holders) < max(1, len(record.Owners))) {
 			check.retryAt = r.Clock().Add(check.backoff.Advance(minDropRetryDelay, maxDropRetryDelay))
 			return nil
 		}
 		check.partition++
 	}
-	if check.partition == partitionCount {
+	if isDone || check.partition == model.GroupID(model.MaxGroupCount).GetSlotPartition(0) {
 		r.Logger.Info("every partition has all its copies; the segments with unreadable pages will be removed")
 		r.Store.DiscardHiddenRecords()
 	}

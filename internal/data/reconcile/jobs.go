@@ -33,6 +33,7 @@ func (r *Reconciler) listJobs() []job {
 		{"erase the retired disk", r.getRetirementDueTime, r.eraseRetiredDisk},
 		{"backfill", r.getBackfillDueTime, r.backfillPartitions},
 		{"confirm partitions", r.getConfirmationDueTime, r.confirmPartitions},
+		{"encode stripes", r.getEncodingDueTime, r.encodeStripes},
 		{"save the checkpoint", r.getCheckpointDueTime, saveCheckpoint},
 	}
 }

@@ -13,12 +13,13 @@ const (
 )
 
 type metrics struct {
-	copiedBlobs, copiedBytes, lostBlobs prometheus.Counter
-	listedRows, digestMismatches        prometheus.Counter
-	confirmedPartitions, failedSteps    prometheus.Counter
-	unlabeledBlobs, crossZoneBytes      prometheus.Counter
-	deletedBlobs                        *prometheus.CounterVec
-	backlog, sweptFloor                 prometheus.Gauge
+	copiedBlobs, copiedBytes, lostBlobs      prometheus.Counter
+	listedRows, digestMismatches             prometheus.Counter
+	confirmedPartitions, failedSteps         prometheus.Counter
+	unlabeledBlobs, crossZoneBytes           prometheus.Counter
+	encodedBytes, decodedBytes, failedClaims prometheus.Counter
+	deletedBlobs                             *prometheus.CounterVec
+	backlog, sweptFloor                      prometheus.Gauge
 }
 
 func newCounter(factory promauto.Factory, name, help string) prometheus.Counter {
@@ -44,6 +45,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Partitions that this node has confirmed."),
 		failedSteps: newCounter(factory, "photostore_reconcile_failures_total",
 			"Steps of the reconcile loop that failed."),
+		encodedBytes: newCounter(factory, "photostore_encoded_bytes_total",
+			"Bytes of the blobs that this node has put into stripes."),
+		decodedBytes: newCounter(factory, "photostore_reconstructed_bytes_total",
+			"Bytes of the fragments that this node has decoded from others."),
+		failedClaims: newCounter(factory, "photostore_encoding_failures_total", "Steps of erasure coding that failed."),
 		deletedBlobs: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "photostore_collected_blobs_total", Help: "Blobs deleted from this node, by reason.",
 		}, []string{"reason"}),

@@ -12,6 +12,7 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/stripecode"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
 )
@@ -34,10 +35,17 @@ type Peers interface {
 	FetchAll(ctx context.Context, startFetch func() *Fetch, deliver func(FetchOutcome))
 }
 
-// pull is the copy of one blob to this node.
+var errMissingEverywhere error = model.Errorf(model.CodeBlobMissing, "every holder reports it missing")
+
+// pull is the copy of one blob to this node: to its disk for task, or else to destination.
 type pull struct {
-	task *backfillTask
-	ref  model.BlobRef
+	task        *backfillTask
+	ref         model.BlobRef
+	destination *buffer.Buffer
+	// label accompanies the bytes in destination.
+	label stripecode.Label
+	// lostCopyCount is the number of live copies that the blob's partition lacks.
+	lostCopyCount int
 	// sources are the holders that have not been asked yet, best first. The first equalCount are equally good.
 	sources    []*ring.Node
 	equalCount int
@@ -107,8 +115,7 @@ func preferLocalSources(
 	return append(ordered, others...), len(ordered)
 }
 
-// copyBlobs asks one source after the other for each blob until it is durable on this disk, and
-// returns the bytes that were copied.
+// copyBlobs makes the blobs durable on this disk, and returns the bytes that count against the operator's cap.
 func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
 	isFull := r.Store.GetUsage().Full
 	var remaining []*pull
@@ -132,33 +139,39 @@ func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
 		}
 		remaining = append(remaining, p)
 	}
-	var copiedBytes int64
-	for {
-		remaining = slices.DeleteFunc(remaining, func(p *pull) bool { return !r.removeUnreachableSources(p) })
+	transferredBytes := r.copyFragments(ctx, remaining)
+	for _, p := range remaining {
+		if p.isStored {
+			transferredBytes += int64(p.ref.Size)
+		}
+		// Like the node's blobs and bytes in the status, these counts leave out the recovery log.
+		if p.isStored && !p.ref.ID.IsOfRecoveryLog() {
+			r.checkpoint.CopiedBytes += int64(p.ref.Size)
+			r.metrics.copiedBytes.Add(float64(p.ref.Size))
+			r.metrics.copiedBlobs.Inc()
+		}
+	}
+	return transferredBytes
+}
+
+// transferBlobs asks one source after the other for each blob, until it is durable on this disk or in its destination.
+func (r *Reconciler) transferBlobs(ctx context.Context, pulls []*pull) {
+	for remaining := slices.Clone(pulls); ; {
+		remaining = slices.DeleteFunc(remaining,
+			func(p *pull) bool { return p.isStored || !r.removeUnreachableSources(p) })
 		if len(remaining) == 0 {
-			break
+			return
 		}
 		var writes sync.WaitGroup
 		r.Peers.FetchAll(ctx, newFetchPlan(remaining).startFetch, func(outcome FetchOutcome) {
 			outcome.Fetch.source.pendingCount--
 			r.storeFetched(outcome, &writes)
 		})
-		r.Store.EnsureCommit()
+		if remaining[0].destination == nil {
+			r.Store.EnsureCommit()
+		}
 		writes.Wait()
-		remaining = slices.DeleteFunc(remaining, func(p *pull) bool {
-			if p.isStored {
-				copiedBytes += int64(p.ref.Size)
-			}
-			// Like the node's blobs and bytes in the status, these counts leave out the recovery log.
-			if p.isStored && !p.ref.ID.IsOfRecoveryLog() {
-				r.checkpoint.CopiedBytes += int64(p.ref.Size)
-				r.metrics.copiedBytes.Add(float64(p.ref.Size))
-				r.metrics.copiedBlobs.Inc()
-			}
-			return p.isStored
-		})
 	}
-	return copiedBytes
 }
 
 // removeUnreachableSources reports whether the pull has a source left.
@@ -219,7 +232,13 @@ func (r *Reconciler) storeFetched(outcome FetchOutcome, writes *sync.WaitGroup) 
 				p.deferredCount++
 				continue
 			}
-			r.recoverLabel(&blob)
+			if p.destination == nil {
+				r.recoverLabel(&blob)
+			}
+		}
+		if p.destination != nil {
+			p.acceptRead(&blob, source)
+			continue
 		}
 		writes.Add(1)
 		outcome.Payload.Retain()

@@ -54,7 +54,8 @@ type Config struct {
 	OfferToCache func(ref model.BlobRef, data []byte)
 	// Zone is nil for a node without one.
 	Zone *ring.LocalZone
-	// Keys and Metrics may be nil.
+	// Encoder, Keys and Metrics may be nil.
+	Encoder EncoderServices
 	Keys    KeyEraser
 	Metrics prometheus.Registerer
 }
@@ -70,6 +71,8 @@ type Progress struct {
 	BlockedCount int
 	// IsErasureSettled means that the node is retired, and has erased all that it may erase soon.
 	IsErasureSettled bool
+	// Collection is for fsck, and is not sent to the leader.
+	Collection wire.CollectionProgress
 }
 
 // pendingEvents holds what other goroutines have told the reconciler since its last step.
@@ -80,6 +83,7 @@ type pendingEvents struct {
 	maxNodeID  model.NodeID
 	// heartbeatInterval is the interval in the last reply.
 	heartbeatInterval time.Duration
+	hasCodingWork     bool
 	// salvagedLineage is the newest argument of ReportSalvage.
 	salvagedLineage model.Lineage
 	// auditRequest is nil unless a caller of RunAudit waits for an audit to start.
@@ -128,6 +132,7 @@ type Reconciler struct {
 	verifications map[model.PartitionID]verification
 	backfill      backfillState
 	collection    collectionState
+	encoding      encodingState
 	// runningAudit is nil unless a caller of RunAudit waits for the audit in progress.
 	runningAudit *auditRequest
 	// earliestDropAt is when the leader has noticed every holder that stopped before this node's last return.
@@ -168,11 +173,12 @@ func New(config Config) (*Reconciler, error) {
 func (r *Reconciler) ObserveHeartbeat(reply *wire.HeartbeatReply) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if reply.Assignment != nil || reply.State.Index != r.events.state.Index || reply.Settings != r.events.settings {
+	if reply.Assignment != nil || reply.State.Index != r.events.state.Index || reply.Settings != r.events.settings ||
+		reply.HasCodingWork {
 		wait.Notify(r.wakeup)
 	}
 	r.events.state, r.events.settings, r.events.heartbeatInterval = reply.State, reply.Settings, reply.Interval
-	r.events.maxNodeID = reply.MaxNodeID
+	r.events.maxNodeID, r.events.hasCodingWork = reply.MaxNodeID, reply.HasCodingWork
 	if reply.Assignment != nil {
 		r.events.assignment = reply.Assignment
 	}
@@ -267,6 +273,7 @@ func (r *Reconciler) adoptEvents() {
 
 	previous := r.assignment
 	r.state, r.settings, r.assignment = received.state, received.settings, received.assignment
+	r.observeCodingWork(received.hasCodingWork)
 	if previous == nil {
 		r.checkpoint = r.GetSavedCheckpoint()
 	}
@@ -317,6 +324,7 @@ func (r *Reconciler) publishProgress() {
 		BacklogCount: len(r.backfill.queue) + len(r.backfill.confirmations) +
 			len(r.losses) + len(r.collection.dropping),
 		CopiedBytes: r.checkpoint.CopiedBytes, IsErasureSettled: r.isErasureSettled(),
+		Collection: r.describeCollection(),
 	}
 	progress.Blockers, progress.BlockedCount = r.listBlockers()
 	r.metrics.sweptFloor.Set(float64(r.checkpoint.SweptFloor))

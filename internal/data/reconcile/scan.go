@@ -111,7 +111,7 @@ func (r *Reconciler) compareScans(ctx context.Context, scans []*scan) (*view, []
 	}
 	v, err := r.readView(ctx, queries)
 	if err == nil && len(probed) > 0 {
-		err = r.deleteBlobs(v, v.results[len(scans)].Deletions.Blobs, reasonPurged)
+		err = r.deletePurgedBlobs(v, v.results[len(scans)].Deletions.Blobs)
 	}
 	comparisons := make([]comparison, len(scans))
 	for index := 0; index < len(scans) && err == nil; index++ {
@@ -153,7 +153,7 @@ func (r *Reconciler) comparePage(v *view, s *scan, page *indexquery.PartitionPag
 // canDrop reports whether the node may delete indexed blobs of the page's partition (I5). The holders had
 // N copies when the node was released, but may have lost all of them since.
 func (r *Reconciler) canDrop(page *indexquery.PartitionPage) bool {
-	return !isHolder(page, &r.assignment.Node) && !r.Clock().Before(r.earliestDropAt) &&
+	return !isHolder(page, &r.assignment.Node) && !r.Clock().Before(r.earliestDropAt) && !page.IsGroupAtRisk &&
 		(ring.CountVerifiedCopies(&page.Record, page.Holders) == len(page.Record.Owners) ||
 			r.areStoredBlobsConfirmed(page))
 }

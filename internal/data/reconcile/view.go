@@ -52,7 +52,8 @@ func checkResults(queries []indexquery.Query, results []indexquery.QueryResult) 
 		lacksDeletions := query.Deletions != nil && result.Deletions == nil
 		lacksPartition := query.Partition != nil &&
 			(result.Partition == nil || result.Partition.Record.ID != query.Partition.Partition)
-		if lacksSettings || lacksDeletions || lacksPartition {
+		lacksStripes := len(result.Stripes) != len(query.Stripes) || (query.Coding != nil && result.Coding == nil)
+		if lacksSettings || lacksDeletions || lacksPartition || lacksStripes {
 			return fmt.Errorf("the answer to query %d of %d lacks the requested page", index, len(queries))
 		}
 	}
@@ -86,6 +87,12 @@ func (r *Reconciler) isDeletionAllowed(settings model.Settings) bool {
 // deleteBlobs takes blobs that are absent from v, and keeps those that can still be committed (I4).
 func (r *Reconciler) deleteBlobs(v *view, ids []model.BlobID, reason string) error {
 	return r.deleteBlobsBelow(v, ids, v.state.Floor, reason)
+}
+
+// deletePurgedBlobs takes blobs from the deletion log. One that has entered a stripe, or was lost, may be above the
+// floor, and still never returns (I2).
+func (r *Reconciler) deletePurgedBlobs(v *view, ids []model.BlobID) error {
+	return r.deleteBlobsBelow(v, ids, unboundedGeneration, reasonPurged)
 }
 
 // deleteBlobsBelow and deleteRetiredBlobs alone delete. The caller has shown from v that each blob is

@@ -81,6 +81,12 @@ func (w *stepWindow) observeSample(hasClients bool, roundTrip time.Duration) {
 	}
 }
 
+func (w *stepWindow) hasClients() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.blobCount != 0
+}
+
 // beginStep returns the number of blobs that a step may copy, and whether clients use the node.
 func (w *stepWindow) beginStep() (blobCount int, hasClients bool) {
 	w.mutex.Lock()

@@ -8,7 +8,7 @@ import (
 )
 
 // A record is a header, the blob's bytes and a trailer of block checksums and the label. The label
-// is the bucket, the key and, in version 2, the descriptor. docs/formats.md has the layout.
+// is the bucket, the key and, in version 2, the descriptor. The package comment has the layout.
 const (
 	recordMagic = "\xb1PS"
 	// A record without a descriptor has version 1, which the program of cluster format 1 reads.

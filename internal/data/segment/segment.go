@@ -1,5 +1,3 @@
-// Package segment encodes and decodes the three files of a segment: its records, its index file and its
-// deletion file. It opens no file. docs/formats.md specifies the formats.
 package segment
 
 import (

@@ -137,8 +137,9 @@ func (l *Log) eraseReleasedRecords() (err error) {
 		l.mutex.Lock()
 		file := l.files[number]
 		delete(l.files, number)
-		l.usedBytes -= file.sizeBytes
+		l.usedBytes, l.waitingSince, l.isStuck = l.usedBytes-file.sizeBytes, time.Time{}, false
 		l.mutex.Unlock()
+		wait.Notify(l.writerWakeup)
 		file.closeHandle()
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/fsync"
+	"photostore/internal/base/hungfs"
 	"photostore/internal/base/uncached"
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/segment"
@@ -64,7 +65,9 @@ func (l *Log) listFileNumbers() (numbers []segment.Number, _ error) {
 
 // HasFiles reports whether a directory, which need not exist, has a file of the upload log of disk.
 func HasFiles(fileSystem vfs.FS, directory string, disk model.DiskID) (bool, error) {
-	numbers, err := (&Log{options: Options{FS: fileSystem, Directory: directory, Disk: disk}}).listFileNumbers()
+	numbers, err := hungfs.Run(fileSystem, func(view vfs.FS) ([]segment.Number, error) {
+		return (&Log{options: Options{FS: view, Directory: directory, Disk: disk}}).listFileNumbers()
+	}, nil)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}

@@ -1,11 +1,3 @@
-// Package uploadlog keeps new blobs on an SSD until the hard disk has them.
-//
-// The log is a set of preallocated files with the records of a segment, each of which starts a block. A file is
-// written once, from its start, and is removed when its owner has released all its records. A start therefore needs
-// no state but the files: every valid record in them is a blob, whether or not it was acknowledged or released.
-//
-// No caller waits for a hung SSD without a bound. A write that is late is returned to its caller, a read times out,
-// and only the log's own goroutines stay blocked. journal/upload-log.md has the reasons for this design.
 package uploadlog
 
 import (
@@ -22,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"photostore/internal/base/hungfs"
 	"photostore/internal/base/uncached"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
@@ -31,10 +24,12 @@ import (
 const (
 	// A file has 1/filesPerLog of the log's size, up to maxFileBytes, and may exceed that by its last batch.
 	filesPerLog  = 16
-	maxFileBytes = 64 << 20
+	maxFileBytes = 16 << 20
 	// defaultWriteTimeout leaves the hard disk most of the 250 ms in which a PUT should complete.
 	defaultWriteTimeout = 80 * time.Millisecond
 	defaultHungTimeout  = 8 * time.Second
+	// defaultSpaceTimeout exceeds the time between two fsyncs of a hard disk that works.
+	defaultSpaceTimeout = time.Second
 	// retryInterval is the time for which the log takes no write after a failure.
 	retryInterval = 5 * time.Second
 )
@@ -48,12 +43,19 @@ type Options struct {
 	MarkerName string
 	// SizeBytes bounds the files. A log of size zero takes no writes.
 	SizeBytes int64
-	Disk      model.DiskID
-	Logger    *slog.Logger
+	// CountBorrowedBytes, unless nil, returns the space that the files may take beyond SizeBytes for now. It must not
+	// block. If it falls, the log returns the space with the next files that it removes.
+	CountBorrowedBytes func() int64
+
+	Disk   model.DiskID
+	Logger *slog.Logger
 	// ScanFile returns the records of a file that an earlier process wrote. With an error, they may be incomplete.
 	ScanFile func(medium io.ReaderAt, size int64, address segment.Address) ([]segment.Entry, error)
-	// WriteTimeout bounds one commit, and HungTimeout a read. Zero selects their defaults.
-	WriteTimeout, HungTimeout time.Duration
+	// OnFull, unless nil, is called when writes begin to wait for space. It must not block.
+	OnFull func()
+	// WriteTimeout bounds one commit, HungTimeout a read, and SpaceTimeout the wait for the removal of a file. Zero
+	// selects their defaults.
+	WriteTimeout, HungTimeout, SpaceTimeout time.Duration
 }
 
 // Log is safe for concurrent use.
@@ -86,6 +88,10 @@ type Log struct {
 	// active takes the next commit, unless it is nil or sealed.
 	active     *logFile
 	lastNumber segment.Number
+	// isFull is set from the first wait for space until the queue is empty. waitingSince is zero unless the first
+	// queued write lacks space, and isStuck is set from SpaceTimeout after that until a file is removed.
+	isFull, isStuck bool
+	waitingSince    time.Time
 	// lateSince is zero unless the running commit has timed out.
 	lateSince time.Time
 	// writeFailure lasts until a commit succeeds, erasureFailure until a pass of the cleaner does, and
@@ -100,6 +106,8 @@ type Status struct {
 	SizeBytes, UsedBytes int64
 	// IsLate means that a commit has timed out and not returned.
 	IsLate bool
+	// IsFull means that writes wait for space.
+	IsFull bool
 	// Failure, unless nil, is why the log takes no writes, or cannot read or erase its files.
 	Failure error
 }
@@ -109,12 +117,20 @@ type Status struct {
 func Open(options Options) (_ *Log, recovered []segment.Entry) {
 	options.WriteTimeout = cmp.Or(options.WriteTimeout, defaultWriteTimeout)
 	options.HungTimeout = cmp.Or(options.HungTimeout, defaultHungTimeout)
-	l := &Log{
-		options: options, files: map[segment.Number]*logFile{}, lastNumber: segment.Number(model.DrawID()),
-		writerWakeup: make(chan struct{}, 1), cleanerWakeup: make(chan struct{}, 1),
-		readMemory: semaphore.NewWeighted(maxActiveReadBytes),
+	options.SpaceTimeout = cmp.Or(options.SpaceTimeout, defaultSpaceTimeout)
+	var entries []segment.Entry // An abandoned recovery may still set it.
+	l, err := hungfs.Run(options.FS, func(view vfs.FS) (*Log, error) {
+		l := newLog(options, view)
+		entries, l.openFailure = l.recoverFiles()
+		return l, nil
+	}, func(late *Log) { late.closeHandles(late.sealFiles()) })
+	if err != nil {
+		l = newLog(options, options.FS)
+		l.openFailure = fmt.Errorf("%s: %w; restart the node when it is back", options.Directory, err)
+	} else {
+		recovered = entries
 	}
-	if recovered, l.openFailure = l.recoverFiles(); l.openFailure != nil {
+	if l.openFailure != nil {
 		options.Logger.Error("cannot open the upload log", "directory", options.Directory, "error", l.openFailure)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -124,12 +140,21 @@ func Open(options Options) (_ *Log, recovered []segment.Entry) {
 	return l, recovered
 }
 
+func newLog(options Options, fileSystem vfs.FS) *Log {
+	options.FS = fileSystem
+	return &Log{
+		options: options, files: map[segment.Number]*logFile{}, lastNumber: segment.Number(model.DrawID()),
+		writerWakeup: make(chan struct{}, 1), cleanerWakeup: make(chan struct{}, 1),
+		readMemory: semaphore.NewWeighted(maxActiveReadBytes),
+	}
+}
+
 // GetStatus performs no I/O.
 func (l *Log) GetStatus() Status {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	status := Status{
-		SizeBytes: l.options.SizeBytes, UsedBytes: l.usedBytes, IsLate: !l.lateSince.IsZero(),
+		SizeBytes: l.GetSizeBytes(), UsedBytes: l.usedBytes, IsLate: !l.lateSince.IsZero(), IsFull: l.isFull,
 		Failure: cmp.Or(l.openFailure, l.writeFailure, l.erasureFailure),
 	}
 	if l.lateReadCount.Load() > 0 || (status.IsLate && time.Since(l.lateSince) >= l.options.HungTimeout) {
@@ -168,12 +193,16 @@ func (l *Log) Close() error {
 		l.workers.Wait()
 		files := l.sealFiles()
 		err := l.eraseReleasedRecords()
-		for _, file := range files {
-			file.closeHandle()
-		}
-		if l.marker != nil {
-			_ = l.marker.Close() // Nothing was written through it.
-		}
+		l.closeHandles(files)
 		return err
 	}, func() {})
+}
+
+func (l *Log) closeHandles(files []*logFile) {
+	for _, file := range files {
+		file.closeHandle()
+	}
+	if l.marker != nil {
+		_ = l.marker.Close() // Nothing was written through it.
+	}
 }

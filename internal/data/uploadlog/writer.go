@@ -13,7 +13,8 @@ import (
 const (
 	// maxBatchBytes bounds one commit, unless that has a single record.
 	maxBatchBytes = 4 << 20
-	// maxPendingBytes bounds the queue. Beyond it the SSD is the bottleneck, and the hard disk adds its bandwidth.
+	// maxPendingBytes bounds the queue of a log that has space. Beyond it the SSD is the bottleneck, and the hard disk
+	// adds its bandwidth. The callers bound the writes that wait for space.
 	maxPendingBytes = 32 << 20
 	// maxWriteBytes bounds one request to the SSD, and so the wait of a frame of the recovery log behind it.
 	maxWriteBytes = 1 << 20
@@ -24,6 +25,8 @@ type Write struct {
 	// The log reads Blob and Table, its block checksums, until it calls OnStored or OnRefused.
 	Blob  segment.Blob
 	Table []byte
+	// IsAbandoned reports whether the write may be refused because nobody waits for it. It must not block.
+	IsAbandoned func() bool
 	// One of the two is called once, and must not block. OnStored receives the durable record, which its owner must
 	// release. After OnRefused, the next start may still find a record of the blob.
 	OnStored  func(segment.Entry)
@@ -34,27 +37,32 @@ func (l *Log) getPaddedSize(write *Write) int64 {
 	return l.geometry.AlignUp(int64(write.Blob.GetRecordSize()))
 }
 
-// TryAppend queues write, unless the log is full, late or failed. It does not block.
+// TryAppend queues write, unless the log is late or failed. It does not block.
+//
+// A full log makes the write wait for space. On the hard disk it would need a commit of its own, and so slow the disk
+// just when that is the bottleneck. journal/full-upload-log.md has the measurements.
 func (l *Log) TryAppend(write Write) (isQueued bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.openFailure != nil || !l.lateSince.IsZero() || (l.writeFailure != nil && time.Now().Before(l.retryAt)) {
 		return false
 	}
-	pendingBytes := l.pendingBytes + l.getPaddedSize(&write)
-	if pendingBytes > maxPendingBytes || l.usedBytes+pendingBytes+l.getFileBytes() > l.options.SizeBytes {
+	size := l.getPaddedSize(&write)
+	if size > l.options.SizeBytes/2 || (l.pendingBytes+size > maxPendingBytes && !l.isFull) ||
+		(l.isStuck && !l.hasSpace(l.pendingBytes+size)) {
 		return false
 	}
-	l.queue, l.pendingBytes = append(l.queue, write), pendingBytes
+	l.queue, l.pendingBytes = append(l.queue, write), l.pendingBytes+size
 	wait.Notify(l.writerWakeup)
 	return true
 }
 
 // commitQueuedWrites makes one commit, and returns the delay until the next.
 func (l *Log) commitQueuedWrites() time.Duration {
+	l.refuseAbandonedWrites()
 	file, offset, content, entries := l.encodeBatch()
 	if file == nil {
-		return time.Hour
+		return l.waitForSpace()
 	}
 	defer content.Release()
 	isRefused := make(chan struct{})
@@ -100,7 +108,7 @@ func (l *Log) commitQueuedWrites() time.Duration {
 	return 0
 }
 
-// encodeBatch moves the oldest writes to l.batch, and returns their bytes and position. file is nil if none waits.
+// encodeBatch moves the oldest writes to l.batch, and returns their bytes and position. file is nil if none fits.
 func (l *Log) encodeBatch() (file *logFile, offset int64, content *buffer.Buffer, entries []segment.Entry) {
 	l.batchMutex.Lock()
 	defer l.batchMutex.Unlock()
@@ -127,9 +135,12 @@ func (l *Log) reserveBatch() (*logFile, segment.Extent) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	count, batchBytes := 0, int64(0)
-	for count < len(l.queue) && (count == 0 || batchBytes+l.getPaddedSize(&l.queue[count]) <= maxBatchBytes) {
-		batchBytes += l.getPaddedSize(&l.queue[count])
-		count++
+	for ; count < len(l.queue); count++ {
+		nextBytes := batchBytes + l.getPaddedSize(&l.queue[count])
+		if (count > 0 && nextBytes > maxBatchBytes) || !l.hasSpace(nextBytes) {
+			break
+		}
+		batchBytes = nextBytes
 	}
 	if count == 0 {
 		return nil, segment.Extent{}
@@ -183,7 +194,7 @@ func (l *Log) refuseWrites() {
 	l.batchMutex.Lock()
 	l.mutex.Lock()
 	refused := append(l.batch, l.queue...)
-	l.batch, l.queue, l.pendingBytes = nil, nil, 0
+	l.batch, l.queue, l.pendingBytes, l.isFull = nil, nil, 0, false
 	l.mutex.Unlock()
 	l.batchMutex.Unlock()
 	for index := range refused {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"photostore/test/knownbug"
 )
 
 // saturatedServiceTime gives the gate of offerToSaturatedGate a capacity of 5,000 requests a second.
@@ -29,6 +32,12 @@ func offerToSaturatedGate(t *testing.T, phases ...loadPhase) (refusedWaits []tim
 
 // measureSaturatedGate returns the waits in ascending order. Refusals cost nothing.
 func measureSaturatedGate(t *testing.T, phases ...loadPhase) (refusedWaits, admittedWaits []time.Duration) {
+	return measureGateWithServiceTime(t, saturatedServiceTime, phases...)
+}
+
+func measureGateWithServiceTime(
+	t *testing.T, serviceTime time.Duration, phases ...loadPhase,
+) (refusedWaits, admittedWaits []time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(Config{Capacity: 1, TargetDelay: testTargetDelay, IsCPUSaturated: func() bool { return true }})
 		var requests sync.WaitGroup
@@ -41,14 +50,14 @@ func measureSaturatedGate(t *testing.T, phases ...loadPhase) (refusedWaits, admi
 			wait, waits := time.Since(arrivedAt), &refusedWaits
 			if err == nil {
 				waits = &admittedWaits
-				time.Sleep(saturatedServiceTime)
+				time.Sleep(serviceTime)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			*waits = append(*waits, wait)
 		}
 		for _, phase := range phases {
-			interval := time.Duration(float64(saturatedServiceTime) / phase.factor)
+			interval := time.Duration(float64(serviceTime) / phase.factor)
 			for end := time.Now().Add(phase.duration); time.Now().Before(end); time.Sleep(interval) {
 				requests.Go(sendRequest)
 			}
@@ -64,6 +73,26 @@ func measureSaturatedGate(t *testing.T, phases ...loadPhase) (refusedWaits, admi
 func TestSaturatedGateRefusesALargeOverloadSoon(t *testing.T) {
 	waits := offerToSaturatedGate(t, loadPhase{1.3, 2 * MaxWait})
 	assert.LessOrEqual(t, waits[len(waits)*9/10], stallTimeout)
+}
+
+// The refusals are paced, so the queue is still long when the arrivals fall.
+func TestSaturatedGateAdmitsNoLateRequestOfAnOverload(t *testing.T) {
+	t.Parallel()
+	_, waits := measureSaturatedGate(t, loadPhase{0.9, 4 * time.Second})
+	assert.Less(t, slices.Max(waits), testTargetDelay)
+	_, waits = measureSaturatedGate(t, loadPhase{2.5, 6 * time.Second}, loadPhase{0.5, 2 * time.Second})
+	assert.LessOrEqual(t, slices.Max(waits), 2*testTargetDelay)
+	assert.GreaterOrEqual(t, len(waits), int(7*time.Second/saturatedServiceTime), "no timely request is refused")
+}
+
+func TestKnownBugSlowSaturatedGatewayRefusesLate(t *testing.T) {
+	t.Parallel()
+	_, waits := measureGateWithServiceTime(t, 2*time.Millisecond, loadPhase{1.5, 20 * time.Second})
+	var violation error
+	if longest := slices.Max(waits); longest > maxExcusedWait {
+		violation = fmt.Errorf("a request was served after %v, expected a refusal within %v", longest, maxExcusedWait)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestFrequentStallsDoNotHideAnOverload(t *testing.T) {

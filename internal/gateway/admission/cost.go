@@ -41,7 +41,7 @@ type charge struct {
 
 // Begin starts the connection's next request.
 func (r *Request) Begin(shares *Shares, isWrite bool) {
-	r.Name, r.charge.shares, r.charge.isWrite = "", shares, isWrite
+	r.Name, r.isLimited, r.charge.shares, r.charge.isWrite = "", false, shares, isWrite
 	r.charge.window, r.charge.totalCost, r.charge.ownWait, r.charge.isRefused = nil, 0, 0, false
 }
 
@@ -61,7 +61,7 @@ func (r *Request) End(startedAt time.Time, storeTime time.Duration) {
 	charged.shares, charged.window = nil, nil
 }
 
-// HasExceededShare reports whether the last request was refused for the cost of its access key.
+// HasExceededShare reports whether the last request was refused for the cost or a limit of its access key.
 func (r *Request) HasExceededShare() bool { return r.charge.isRefused }
 
 // ReleaseCost ends the charge for the current step. Any goroutine may call it, as for a client that is slow.

@@ -244,8 +244,12 @@ func (g *Gate) completeWaiter(joined *queue, pending *waiter, isAdmitted bool) {
 
 func (g *Gate) admitWaiters(now time.Time) {
 	for g.waiterCount.Load() > 0 && g.used.Load() < g.capacity.Load() {
-		chosen := g.chooseQueue(now)
-		next := chosen.chooseWaiter(now, g.config.IsCPUSaturated())
+		isCPUSaturated := g.config.IsCPUSaturated()
+		chosen := g.chooseQueue(now, isCPUSaturated)
+		if chosen == nil {
+			return
+		}
+		next := chosen.chooseWaiter(now, isCPUSaturated)
 		if !g.takeUnits(next.weight) {
 			return
 		}
@@ -256,13 +260,14 @@ func (g *Gate) admitWaiters(now time.Time) {
 	}
 }
 
-// chooseQueue returns the non-empty queue whose requests hold the fewest units.
-func (g *Gate) chooseQueue(now time.Time) (chosen *queue) {
+// chooseQueue returns the queue with an admissible waiter whose requests hold the fewest units, or nil.
+func (g *Gate) chooseQueue(now time.Time, isCPUSaturated bool) (chosen *queue) {
 	largeInProgress := g.queues[queueKey{name: inProgress}]
 	admitsNewLarge := largeInProgress == nil || largeInProgress.waiters.Len() == 0
 	for key, candidate := range g.queues {
 		isEligible := admitsNewLarge || (key.isSmall && !candidate.isOverloaded(now)) || key.name == inProgress
-		if isEligible && candidate.waiters.Len() > 0 && (chosen == nil || candidate.precedes(chosen)) {
+		if isEligible && candidate.hasAdmissibleWaiter(now, isCPUSaturated) &&
+			(chosen == nil || candidate.precedes(chosen)) {
 			chosen = candidate
 		}
 	}

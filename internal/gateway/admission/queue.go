@@ -48,7 +48,8 @@ const (
 // TargetDelay, and the refusals end: no limit has to recover.
 //
 // A saturated CPU cannot afford all of those refusals. The queue then paces them, so an excess above
-// 1/admissionsPerRefusal keeps it long, up to saturatedTimeout. It admits the newest waiter, which is not late yet.
+// 1/admissionsPerRefusal keeps it long, up to saturatedTimeout. It admits the newest waiter, and only if that is
+// not late yet.
 type queue struct {
 	units        Units
 	targetDelay  time.Duration
@@ -79,6 +80,12 @@ type waiter struct {
 
 func (q *queue) getOldest() *waiter { return q.waiters.Front().Value.(*waiter) }
 
+func (q *queue) getNewest() *waiter { return q.waiters.Back().Value.(*waiter) }
+
+func (q *queue) isLate(checked *waiter, now time.Time) bool {
+	return now.Sub(checked.queuedAt) > 2*q.targetDelay
+}
+
 func (q *queue) isOverloaded(now time.Time) bool { return now.Sub(q.refusedAt) < overloadInterval }
 
 // mayResumeOverload reports whether a long queue of transfers continues a recent overload. Transfers pass several
@@ -101,14 +108,23 @@ func (q *queue) getBurstTimeout() time.Duration {
 
 func (q *queue) isLong() bool { return q.waiters.Len() > maxParallelTransfers }
 
+// hasAdmissibleWaiter is false while a saturated CPU is overloaded and even the newest waiter is late. Those waiters
+// only await the refusals that the pace has deferred.
+func (q *queue) hasAdmissibleWaiter(now time.Time, isCPUSaturated bool) bool {
+	if q.waiters.Len() == 0 {
+		return false
+	}
+	return !isCPUSaturated || !q.isOverloaded(now) || !q.isLate(q.getNewest(), now)
+}
+
 // chooseWaiter returns the next waiter to admit. A saturated CPU leaves the queue long, so taking the
 // newest then keeps most requests from being late. That order alone must not cause the first refusal,
 // so nobody overtakes a waiter that is halfway to it.
 func (q *queue) chooseWaiter(now time.Time, isCPUSaturated bool) *waiter {
 	wait := now.Sub(q.getOldest().queuedAt)
-	mayOvertake := wait > 2*q.targetDelay && ((q.units == Requests && wait < MaxWait/2) || q.isOverloaded(now))
-	if isCPUSaturated && mayOvertake && !q.neverRefuses {
-		return q.waiters.Back().Value.(*waiter)
+	mayOvertake := (q.units == Requests && wait < MaxWait/2) || q.isOverloaded(now)
+	if isCPUSaturated && mayOvertake && q.isLate(q.getOldest(), now) && !q.neverRefuses {
+		return q.getNewest()
 	}
 	return q.getOldest()
 }

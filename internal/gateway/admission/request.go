@@ -24,6 +24,10 @@ type Request struct {
 	ComputeName func() string
 	Slot        Slot
 	charge      charge
+	// allowance is nil unless the request counts against limits. countedBytes have been charged to it.
+	allowance    *allowance
+	countedBytes int64
+	isLimited    bool
 }
 
 func (r *Request) getName() string {

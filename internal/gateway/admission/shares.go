@@ -71,7 +71,7 @@ func (s *Shares) getWindow(name string, isWrite bool) *window {
 			capacity = s.initialWindow
 		}
 		found, _ = s.accounts.LoadOrStore(name, &account{
-			reads: newWindow(capacity, s.recordRefusals), writes: newWindow(capacity, s.recordRefusals),
+			reads: newWindow(false, capacity, s.recordRefusals), writes: newWindow(true, capacity, s.recordRefusals),
 			chargedAt: time.Now(),
 		})
 	}

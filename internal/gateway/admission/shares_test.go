@@ -154,6 +154,36 @@ func TestFloodLeavesAFeedItsLatencyAndUsesTheRest(t *testing.T) {
 	}
 }
 
+// The work of an upload follows its body, so the feed is still timely while the first bodies arrive.
+func TestStartOfAnUploadFloodLeavesAFeedItsLatency(t *testing.T) {
+	t.Parallel()
+	for _, bodyTime := range []time.Duration{0, 100 * time.Millisecond, 500 * time.Millisecond} {
+		runClusterModel(t, func(t *testing.T, cluster *clusterModel) {
+			const duration = 8 * time.Second
+			feed := &keyTraffic{name: "feed", cost: RequestCost}
+			flood := &keyTraffic{name: "flood", cost: UploadedByteCost * (8 << 20), isWrite: true, bodyTime: bodyTime}
+			cluster.startFeed(feed, 500, duration+time.Second)
+			time.Sleep(time.Second)
+			cluster.startFlood(flood, 256, duration)
+			cluster.senders.Wait()
+			assert.LessOrEqual(t, feed.getP99(), readLatencyLimit, "bodyTime %s", bodyTime)
+		})
+	}
+}
+
+func TestUploadsOverASlowNetworkStartSoonBesideAFeed(t *testing.T) {
+	runClusterModel(t, func(t *testing.T, cluster *clusterModel) {
+		const bodyTime = 3 * time.Second
+		uploads := &keyTraffic{name: "job", cost: UploadedByteCost * (8 << 20), isWrite: true, bodyTime: bodyTime}
+		cluster.startFeed(&keyTraffic{name: "feed", cost: RequestCost}, 100, 10*time.Second)
+		time.Sleep(time.Second)
+		cluster.startFlood(uploads, 16, 8*time.Second)
+		cluster.senders.Wait()
+		assert.Zero(t, uploads.refusedCount)
+		assert.Less(t, slices.Max(uploads.latencies), 2*bodyTime)
+	})
+}
+
 func TestKeyThatIsAloneHasNoLimit(t *testing.T) {
 	runClusterModel(t, func(t *testing.T, cluster *clusterModel) {
 		cluster.writeDelay.Store(int64(time.Second))

@@ -36,6 +36,8 @@ const (
 	maxThrottledGrowth = 1.25
 	minGrowth          = 1.125
 	maxGrowth          = 2
+	// A window of writes grows by at most endedCostGrowth times the cost that has ended, or by its initial size.
+	endedCostGrowth = 0.25
 	// A window with room grows by headroomGrowth, up to headroomFactor times its recent peak. A burst then fits.
 	headroomGrowth = 1.05
 	headroomFactor = 4
@@ -80,6 +82,7 @@ func (t trial) isFutile(capacity, pressure, usualThroughput float64) bool {
 // Only Shares.AdjustWindows uses the fields after the samples.
 type window struct {
 	gate        *Gate
+	isWrite     bool
 	chargedCost atomic.Int64
 
 	// mutex guards the round in progress: the latencies, relative to their limits, of requests since roundStart.
@@ -101,9 +104,9 @@ type window struct {
 
 	// usedCost is the last sample of the cost in progress, and peakCost the highest recent one.
 	usedCost, peakCost float64
-	// usualThroughput is the mean cost that ends in an AdjustInterval.
-	usualThroughput float64
-	trial           trial
+	// endedCost has ended in the last AdjustInterval, and usualThroughput is its mean.
+	endedCost, usualThroughput float64
+	trial                      trial
 
 	isThrottled bool
 	// hasExcess is set from shrunkAt until the window has had room again.
@@ -111,8 +114,8 @@ type window struct {
 	shrunkAt, adjustedAt, filledAt, hadRoomAt time.Time
 }
 
-func newWindow(capacity int64, recordRefusals func(queueName string, count int)) *window {
-	return &window{tolerance: 1, hadRoomAt: time.Now(), gate: NewGate(Config{
+func newWindow(isWrite bool, capacity int64, recordRefusals func(queueName string, count int)) *window {
+	return &window{isWrite: isWrite, tolerance: 1, hadRoomAt: time.Now(), gate: NewGate(Config{
 		Resource: "units of work for this access key, while other keys need their share", Units: BytesInFlight,
 		Capacity: capacity, TargetDelay: windowTargetDelay, SpreadsRefusals: true, RecordRefusals: recordRefusals,
 	})}
@@ -138,7 +141,7 @@ func (w *window) takeSample(now time.Time) (chargedCost int64) {
 	if !w.hasExcess {
 		w.trial.endedCost, w.trial.intervalCount = w.trial.endedCost+endedCost, w.trial.intervalCount+1
 	}
-	w.usualThroughput = average.Move(w.usualThroughput, endedCost, throughputWeight)
+	w.endedCost, w.usualThroughput = endedCost, average.Move(w.usualThroughput, endedCost, throughputWeight)
 	w.hasExcess = w.hasExcess && chargedCost == 0 && w.gate.used.Load() > w.gate.GetCapacity()
 	if w.gate.IsFull() {
 		w.filledAt = now
@@ -199,6 +202,11 @@ func (w *window) adjustCapacity(now time.Time, lighter *feedback, isAlone bool, 
 		w.adjustedAt, w.trial = now, trial{}
 	case now.Sub(w.adjustedAt) > feedbackTimeout:
 		capacity *= w.computeGrowth(isFull, lighter)
+	}
+	if w.isWrite && lighter.pressure > 0 {
+		// An upload's work follows its body, so the lighter keys' latency shows only that of the uploads that have
+		// ended. Those therefore clock the growth, as acknowledgements do in TCP.
+		capacity = min(capacity, float64(w.gate.GetCapacity())+max(endedCostGrowth*w.endedCost, float64(initialWindow)))
 	}
 	w.gate.SetCapacity(int64(min(capacity, unlimitedWindow)))
 }

@@ -8,11 +8,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/base/telemetry"
 	"photostore/internal/cluster/model"
 )
 
 // entryOverhead approximates the memory of an entry, its map slot and its buffer's header.
 const entryOverhead = 256
+
+// The indexes of blobCache.lookups.
+const (
+	lookupHit = iota
+	lookupMiss
+	lookupResultCount
+)
 
 var errFetchPanicked = model.Errorf(model.CodeInternal, "the request that was fetching the blob panicked")
 
@@ -24,9 +32,9 @@ var errFetchPanicked = model.Errorf(model.CodeInternal, "the request that was fe
 // (see cache_slab.go). Eviction follows SIEVE (Zhang et al., NSDI 2024): a hit only sets a flag, and
 // a blob that is read once leaves soon.
 type blobCache struct {
-	capacity     int64
-	slabSize     int
-	hits, misses prometheus.Counter
+	capacity int64
+	slabSize int
+	lookups  telemetry.Counters
 
 	mutex   sync.RWMutex
 	entries map[model.BlobID]*cacheEntry
@@ -64,17 +72,19 @@ type blobLoad struct {
 }
 
 func newBlobCache(capacity int64, metrics promauto.Factory) *blobCache {
-	lookups := metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "photostore_gateway_cache_lookups_total",
-		Help: "Lookups in the blob cache. One that joins another's fetch is a hit.",
-	}, []string{"result"})
 	cache := &blobCache{
-		capacity: capacity, hits: lookups.WithLabelValues("hit"), misses: lookups.WithLabelValues("miss"),
+		capacity: capacity, lookups: telemetry.NewCounters(lookupResultCount),
 		entries: map[model.BlobID]*cacheEntry{}, loads: map[model.BlobID]*blobLoad{},
 		slotLocations: map[model.BlobID]slotLocation{}, slabs: map[uint64]*cacheEntry{},
 		slabSize: int(min(capacity/minSlabCount, maxSlabSize)),
 	}
 	cache.queue.older, cache.queue.newer, cache.hand = &cache.queue, &cache.queue, &cache.queue
+	for index, result := range [...]string{lookupHit: "hit", lookupMiss: "miss"} {
+		metrics.NewCounterFunc(prometheus.CounterOpts{
+			Name: "photostore_gateway_cache_lookups_total", ConstLabels: prometheus.Labels{"result": result},
+			Help: "Lookups in the blob cache. One that joins another's fetch is a hit.",
+		}, func() float64 { return float64(cache.lookups.Sum(index)) })
+	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "photostore_gateway_cache_bytes", Help: "Memory held by the blob cache.",
 	}, func() float64 {
@@ -84,6 +94,8 @@ func newBlobCache(capacity int64, metrics promauto.Factory) *blobCache {
 	})
 	return cache
 }
+
+func (c *blobCache) countLookup(result int) { c.lookups.GetShard()[result].Add(1) }
 
 // getBlob returns a reference to a whole blob. On a miss it calls fetch if shouldLoad is set, and
 // otherwise returns nil. A failed fetch is not cached.
@@ -97,7 +109,7 @@ func (c *blobCache) getBlob(
 		return data, nil
 	}
 	if !shouldLoad {
-		c.misses.Inc()
+		c.countLookup(lookupMiss)
 		return nil, nil
 	}
 
@@ -109,7 +121,7 @@ func (c *blobCache) getBlob(
 	if load := c.loads[blob.ID]; load != nil {
 		load.waiterCount++
 		c.mutex.Unlock()
-		c.hits.Inc()
+		c.countLookup(lookupHit)
 		load.done.Wait()
 		return load.data, load.err
 	}
@@ -118,7 +130,7 @@ func (c *blobCache) getBlob(
 	c.loads[blob.ID] = load
 	c.mutex.Unlock()
 
-	c.misses.Inc()
+	c.countLookup(lookupMiss)
 	defer c.finishLoad(blob.ID, load)
 	load.data, load.err = fetch()
 	return load.data, load.err
@@ -127,14 +139,14 @@ func (c *blobCache) getBlob(
 // findBlob returns a reference to a blob or to its copy, or nil. The caller holds either lock.
 func (c *blobCache) findBlob(id model.BlobID) *buffer.Buffer {
 	if copied := c.copyFromSlab(id); copied != nil {
-		c.hits.Inc()
+		c.countLookup(lookupHit)
 		return copied
 	}
 	entry := c.entries[id]
 	if entry == nil {
 		return nil
 	}
-	c.hits.Inc()
+	c.countLookup(lookupHit)
 	entry.isVisited.Store(true)
 	return entry.data.Retain()
 }

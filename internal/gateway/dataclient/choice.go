@@ -180,7 +180,7 @@ func (s *NodeSelector) computePenalty(now time.Duration, health *nodeHealth) int
 		return failingOwnerPenalty
 	case latency > max(lateFactor*usualLatency, negligibleWriteLatency):
 		return slowOwnerPenalty
-	case health.disk.mayExceed(now, busyQueueTime):
+	case health.disk.mayExceed(now, busyQueueTime) || health.hadFullLog(now, fullLogPenalty):
 		return busyOwnerPenalty
 	}
 	return 0

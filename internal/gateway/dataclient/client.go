@@ -1,5 +1,5 @@
-// Package dataclient writes blobs to the owners of a partition and reads them from the best
-// replica. It routes around failed and late data nodes before the placement map reports them.
+// Package dataclient writes blobs to the owners of a partition, and reads them from the best replica or from their
+// stripe. It routes around failed and late data nodes before the placement map reports them.
 package dataclient
 
 import (
@@ -41,10 +41,14 @@ type Config struct {
 	Maps      MapSource
 	Transport *rpc.Client
 	Keys      KeySource
+	// Stripes may be nil while the map has no stripe group.
+	Stripes StripeSource
 	// Link may be nil, for no bound.
 	Link *Link
 	// CacheBytes bounds the blob cache. Zero turns it off.
 	CacheBytes int64
+	// ReconstructionBytes bounds the fragments that reads hold for decoding. Zero selects a default.
+	ReconstructionBytes int64
 	// Zone, unless empty, is the gateway's zone, whose replicas its reads prefer.
 	Zone string
 	// Metrics may be nil.
@@ -62,6 +66,7 @@ type Client struct {
 	// origin is the zero of getTime.
 	origin time.Time
 	*NodeSelector
+	stripes      *stripeReader
 	heldWrites   heldWrites
 	domainProbes prometheus.Counter
 	// crossZoneReads and crossZoneWrites count bytes.
@@ -89,6 +94,7 @@ func New(config Config) *Client {
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "photostore_gateway_held_writes", Help: "Blob writes that wait for a partition whose owners all answer.",
 	}, func() float64 { return float64(client.heldWrites.count.Load()) })
+	client.stripes = newStripeReader(config)
 	client.link = cmp.Or(config.Link, newUnboundedLink())
 	if config.CacheBytes > 0 {
 		client.cache = newBlobCache(config.CacheBytes, promauto.With(config.Metrics))

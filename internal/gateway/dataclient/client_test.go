@@ -84,7 +84,7 @@ func TestReadsTheOnlyIntactReplicaAndReportsWhenThereIsNone(t *testing.T) {
 		requireText(t, client, blob, 0, "hello")
 	}
 	cluster.nodes[3].blobs.Store(blob.ID, []byte("cello"))
-	_, err := client.ReadBlob(t.Context(), blob, model.Seal{}, 0, 5)
+	_, err := client.ReadBlob(t.Context(), blob, model.Seal{}, 0, 5, false)
 	assert.Equal(t, model.CodeUnavailable, model.CodeOf(err))
 }
 

@@ -182,7 +182,7 @@ func (c *fakeCluster) writeText(t *testing.T, client *Client, text string) model
 }
 
 func requireText(t *testing.T, client *Client, blob model.BlobRef, offset int, expected string) {
-	extent, err := client.ReadBlob(t.Context(), blob, model.Seal{}, offset, len(expected))
+	extent, err := client.ReadBlob(t.Context(), blob, model.Seal{}, offset, len(expected), false)
 	require.NoError(t, err)
 	defer extent.Release()
 	require.Equal(t, expected, string(extent.Bytes))

@@ -80,8 +80,10 @@ type nodeHealth struct {
 	pendingSince, succeededAt atomic.Int64
 	// The node is avoided until these times, after a failed call and after a late one.
 	failedUntil, lateUntil atomic.Int64
-	writeLatency           writeLatency
-	deficit                writeDeficit
+	// fullLogAt is zero, or the time of the last report of a full upload log.
+	fullLogAt    atomic.Int64
+	writeLatency writeLatency
+	deficit      writeDeficit
 }
 
 // The states of a nodeCall.

@@ -48,6 +48,19 @@ func (c *Client) readFromHolders(ctx context.Context, placementMap *ring.Map, re
 	if !plan.order.hasNext() {
 		return nil, fmt.Errorf("its partition has no holder at epoch %d", placementMap.GetEpoch())
 	}
+	return c.runHedgedRead(ctx, plan)
+}
+
+// readFromNode is readFromHolders with one holder.
+func (c *Client) readFromNode(
+	ctx context.Context, placementMap *ring.Map, read *rangeRead, node *ring.Node,
+) (*buffer.Buffer, error) {
+	plan := &hedgedRead{client: c, placementMap: placementMap, read: read}
+	plan.order.selector, plan.order.unasked = c.NodeSelector, append(plan.order.storage[:0], node)
+	return c.runHedgedRead(ctx, plan)
+}
+
+func (c *Client) runHedgedRead(ctx context.Context, plan *hedgedRead) (*buffer.Buffer, error) {
 	defer plan.cancelPendingCalls()
 	winner, err := c.readRunner.Run(ctx, plan)
 	trace, now := requesttrace.GetTrace(ctx), c.getTime()
@@ -68,6 +81,9 @@ func (h *hedgedRead) StartAttempts(reporter hedge.Reporter[*readCall], isLate bo
 	if isLate {
 		if h.hasTimedOut(now) {
 			return 0, fmt.Errorf("no holder answered within %s", (now - h.read.startedAt).Round(time.Second))
+		}
+		if h.newest.isInShortDiskQueue(now) {
+			return h.newest.class.getCheckInterval(), nil
 		}
 		isHung := h.newest.health.isSilentFor(now, hungFactor*h.newest.class.getLateDelay())
 		shouldAskNext = h.markNewestLate() && shouldAskNext && tracker.allowHedge(h.newest.class, isHung)
@@ -146,7 +162,7 @@ func (h *hedgedRead) startCall(
 		Offset: uint32(read.span.Offset), Length: uint32(read.span.Length),
 	}}
 	call.request.MaxQueueTime = maxQueueTime
-	call.request.IsRedirected = h.order.isRedirectTarget(node)
+	call.request.IsRedirected = read.isDecodingInput || h.order.isRedirectTarget(node)
 	h.newest, h.pendingCount = call, h.pendingCount+1
 	call.domain = c.domains.getHealth(h.placementMap, node.ID)
 	c.reads.beginCall(&call.nodeCall, node, read.span.Length, c.getTime())

@@ -119,6 +119,15 @@ func (l *Link) AdmitUpload(ctx context.Context, size int) error {
 	return l.reads.waitBehindBacklog(ctx)
 }
 
+// recordWrite doubles the bound on writes while the access key of ctx has a backlog of reads. That backlog already
+// refuses uploads as often as reads, and at the same latency a full bound would refuse more of them.
+func (l *Link) recordWrite(ctx context.Context, size int) {
+	if l.reads.hasBacklog(ctx) {
+		size = 2 * int(computeCallBytes(size))
+	}
+	l.writes.recordTransfer(size)
+}
+
 // ClientTransfer is the room for the bytes that are in flight to or from a client.
 type ClientTransfer struct {
 	direction *linkDirection

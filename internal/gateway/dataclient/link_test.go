@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"photostore/internal/cluster/model"
-	"photostore/test/knownbug"
 )
 
 const testPhotoSize = 2 << 20
@@ -66,7 +65,7 @@ func (m *linkModel) uploadBlob(ctx context.Context, size int) error {
 	if err == nil {
 		time.Sleep(m.writeDelay)
 		m.transferBytes(replicaCount * size)
-		m.writes.recordTransfer(size)
+		m.recordWrite(ctx, size)
 	}
 	return err
 }
@@ -152,34 +151,17 @@ func measureLinkShares(t *testing.T, factor float64) (shares linkShares) {
 	return shares
 }
 
-func TestOverloadedLinkLeavesReadsTheirShareAndUploadsMostOfTheirs(t *testing.T) {
+func TestOverloadedLinkRefusesReadsAndUploadsInProportion(t *testing.T) {
 	t.Parallel()
 	for _, factor := range []float64{0.9, 1.2, 2.5, 5} {
 		// Uploads are few, and the order of simultaneous goroutines moves their share by up to 12%.
-		maxReadShare, minUploadShare := 1.1, 0.8
-		if factor > 2 { // TestKnownBugOverloadedLinkRefusesUploadsMoreThanReads has the narrow bounds.
-			maxReadShare, minUploadShare = 1.2, 0.6
-		}
 		shares := measureLinkShares(t, factor)
 		description := fmt.Sprintf("%+v at factor %g", shares, factor)
 		assert.GreaterOrEqual(t, min(shares.photos, shares.thumbnails), 0.9, description)
-		assert.LessOrEqual(t, max(shares.photos, shares.thumbnails), maxReadShare, description)
-		assert.GreaterOrEqual(t, shares.uploads, minUploadShare, description)
+		assert.LessOrEqual(t, max(shares.photos, shares.thumbnails), 1.1, description)
+		assert.GreaterOrEqual(t, shares.uploads, 0.8, description)
 		assert.LessOrEqual(t, shares.uploads, 1.2, description)
 	}
-}
-
-// Uploads wait behind a backlog of reads, whereas reads wait behind no backlog of uploads. One run can be within the
-// bounds by chance, so this test has several.
-func TestKnownBugOverloadedLinkRefusesUploadsMoreThanReads(t *testing.T) {
-	t.Parallel()
-	var violation error
-	for attempt := 0; attempt < 5 && violation == nil; attempt++ {
-		if shares := measureLinkShares(t, 5); shares.uploads < 0.8 || max(shares.photos, shares.thumbnails) > 1.1 {
-			violation = fmt.Errorf("the shares are %+v, expected at least 0.8 for uploads and at most 1.1", shares)
-		}
-	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestOverloadOfUploadsFormsNoBacklog(t *testing.T) {

@@ -23,6 +23,8 @@ type rangeRead struct {
 	contentLength int
 	// cipher is nil unless the blob is sealed.
 	cipher *seal.Cipher
+	// isDecodingInput means that the bytes serve another blob's read, so they do not belong in a flash cache.
+	isDecodingInput bool
 
 	// A data node refuses the read if its disk cannot finish it by diskDeadline. Both are values of Client.getTime.
 	startedAt, diskDeadline time.Duration
@@ -42,6 +44,10 @@ func (c *Client) planRead(
 	read.cipher = seal.NewCipher(key, blobSeal, blobSeal.GetContentSize(blob))
 	read.span = read.cipher.LocateRange(offset, length)
 	return read, nil
+}
+
+func (r *rangeRead) startTimeouts(now, diskWait time.Duration) {
+	r.startedAt, r.diskDeadline = now, now+diskWait
 }
 
 // canBypassTLS reports whether the bytes are sealed, and enough to repay the system calls of a sendfile.

@@ -30,7 +30,7 @@ func TestSealedRangesAreVerifiedByTheirTagsAndCachedOpen(t *testing.T) {
 	content := strings.Repeat("0123456789", 20_000)
 	blob, blobSeal, sealed := writeSealedText(t, cluster, client, &keys.key, content)
 	requireRange := func(client *Client, offset, length int) {
-		extent, err := client.ReadBlob(t.Context(), blob, blobSeal, offset, length)
+		extent, err := client.ReadBlob(t.Context(), blob, blobSeal, offset, length, false)
 		require.NoError(t, err)
 		defer extent.Release()
 		require.Equal(t, content[offset:][:length], string(extent.Bytes))
@@ -43,7 +43,7 @@ func TestSealedRangesAreVerifiedByTheirTagsAndCachedOpen(t *testing.T) {
 			node.blobs.Store(blob.ID, damaged)
 		}
 		requireRange(client, 5, 100)
-		_, err := client.ReadBlob(t.Context(), blob, blobSeal, model.BlockContentSize-1, 2)
+		_, err := client.ReadBlob(t.Context(), blob, blobSeal, model.BlockContentSize-1, 2, false)
 		require.Equal(t, model.CodeUnavailable, model.CodeOf(err))
 		cluster.nodes[intactID].blobs.Store(blob.ID, sealed)
 		requireRange(client, model.BlockContentSize-1, 2)
@@ -62,7 +62,7 @@ func TestBadTagOutsideTLSIsFollowedByAVerifiedRead(t *testing.T) {
 	content := strings.Repeat("0123456789", 20_000)
 	blob, blobSeal, _ := writeSealedText(t, cluster, client, &keys.key, content)
 	countVerifiedReads := func() (count int64) {
-		extent, err := client.ReadBlob(t.Context(), blob, blobSeal, 0, len(content))
+		extent, err := client.ReadBlob(t.Context(), blob, blobSeal, 0, len(content), false)
 		require.NoError(t, err)
 		defer extent.Release()
 		require.Equal(t, content, string(extent.Bytes))
@@ -103,7 +103,7 @@ func TestExtentHoldsNoMoreThanItsBound(t *testing.T) {
 		client := New(Config{Maps: cluster, Transport: cluster.transport, Keys: keys, CacheBytes: cacheBytes})
 		for _, length := range []int{len(content), 2, maxCopiedRangeSize, maxCopiedRangeSize + 1} {
 			offset := min(model.BlockContentSize-1, len(content)-length)
-			extent, err := client.ReadBlob(t.Context(), blob, blobSeal, offset, length)
+			extent, err := client.ReadBlob(t.Context(), blob, blobSeal, offset, length, false)
 			require.NoError(t, err)
 			require.True(t, content[offset:][:length] == string(extent.Bytes))
 			// A pooled buffer is up to a quarter larger than its request.

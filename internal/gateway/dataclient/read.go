@@ -18,6 +18,8 @@ const (
 	readTimeout = 4 * time.Second
 	// maxReadRounds counts the passes over a blob's holders, with a map refresh between them.
 	maxReadRounds = 3
+	// maxRelocations bounds how often a read begins again because its blob has entered another stripe.
+	maxRelocations = 3
 	// maxRouteWait bounds the wait for relays before the last round.
 	maxRouteWait = time.Second
 
@@ -58,10 +60,10 @@ func selectExtent(whole *buffer.Buffer, offset, length int) Extent {
 	return Extent{copied.Bytes, copied}
 }
 
-// ReadBlob returns length bytes of a blob's content from offset, verified (invariant I7). If no
-// replica is readable, it fails with model.CodeUnavailable or model.CodeOverloaded.
+// ReadBlob returns length bytes of a blob's content from offset, verified (invariant I7). If the blob is not
+// readable, it fails with model.CodeUnavailable or model.CodeOverloaded. mayBeCoded only says where to look first.
 func (c *Client) ReadBlob(
-	ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int,
+	ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int, mayBeCoded bool,
 ) (Extent, error) {
 	slot := admission.GetSlot(ctx)
 	slot.BeginWait()
@@ -73,7 +75,7 @@ func (c *Client) ReadBlob(
 		shouldLoad := length == size || rand.IntN(rangePromotionDivisor*size) < length
 		whole, err := c.cache.getBlob(blob, shouldLoad, func() (*buffer.Buffer, error) {
 			// Other requests may wait for this fetch, so it outlives its own request.
-			return c.fetchRange(context.WithoutCancel(ctx), blob, seal, 0, size)
+			return c.fetchRange(context.WithoutCancel(ctx), blob, seal, 0, size, mayBeCoded)
 		})
 		// A download in progress does not share the refusal of another request's fetch.
 		if err != nil && (model.CodeOf(err) != model.CodeOverloaded || !admission.IsTransferInProgress(ctx)) {
@@ -83,17 +85,17 @@ func (c *Client) ReadBlob(
 			return selectExtent(whole, offset, length), nil
 		}
 	}
-	data, err := c.fetchRange(ctx, blob, seal, offset, length)
+	data, err := c.fetchRange(ctx, blob, seal, offset, length, mayBeCoded)
 	if err != nil {
 		return Extent{}, err
 	}
 	return Extent{data.Bytes, data}, nil
 }
 
-// fetchRange returns a range of content. It refreshes the map if every holder fails, because the
+// fetchRange returns a range of content. After a failed round it refreshes the map and the blob's stripe, because the
 // blob may have moved.
 func (c *Client) fetchRange(
-	ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int,
+	ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int, mayBeCoded bool,
 ) (*buffer.Buffer, error) {
 	read, err := c.planRead(ctx, blob, seal, offset, length)
 	if err != nil {
@@ -103,15 +105,19 @@ func (c *Client) fetchRange(
 	if err != nil {
 		return nil, err
 	}
+	var stripe *model.Stripe
+	if mayBeCoded && canBeCoded(placementMap, blob) {
+		// After a failure, the replicas are tried, and then the linearizable lookup.
+		stripe, _ = findStripe(ctx, blob, c.stripes.source.FindLikelyStripe)
+	}
 	permit, diskWait, err := c.link.admitRead(ctx, read.span.Length)
 	if err != nil {
 		return nil, err
 	}
 	defer permit.Release()
-	read.startedAt = c.getTime()
-	read.diskDeadline = read.startedAt + diskWait
-	for round := 1; ; round++ {
-		data, readErr := c.readFromHolders(ctx, placementMap, &read)
+	read.startTimeouts(c.getTime(), diskWait)
+	for round, relocationCount := 1, 0; ; round++ {
+		data, readErr := c.readFromLocation(ctx, placementMap, &read, stripe)
 		if readErr == nil {
 			c.link.reads.recordTransfer(read.span.Length)
 			return data, nil
@@ -119,11 +125,25 @@ func (c *Client) fetchRange(
 		if model.CodeOf(readErr) == model.CodeOverloaded {
 			return nil, readErr
 		}
-		if round == maxReadRounds || c.getTime()-read.startedAt >= readTimeout {
-			return nil, model.Errorf(model.CodeUnavailable, "no replica of blob %s is readable: %v", blob.ID, readErr)
+		isLastRound := round == maxReadRounds || c.getTime()-read.startedAt >= readTimeout
+		if canBeCoded(placementMap, blob) && relocationCount < maxRelocations {
+			current, err := findStripe(ctx, blob, c.stripes.source.FindStripe)
+			if err != nil {
+				return nil, err
+			}
+			// No blob returns to replicas. Without a stripe it has been deleted, and its last stripe remains a while.
+			if current != nil && (stripe == nil || current.ID != stripe.ID) {
+				c.stripes.relocations.Inc()
+				stripe, round, relocationCount = current, 0, relocationCount+1
+				read.startTimeouts(c.getTime(), diskWait)
+				continue
+			}
+		}
+		if isLastRound {
+			return nil, describeUnreadableBlob(blob.ID, stripe, readErr)
 		}
 		if round == maxReadRounds-1 {
-			c.waitForRoutes(ctx, placementMap, blob.ID)
+			c.waitForRoutes(ctx, placementMap, blob.ID, stripe)
 		}
 		placementMap, err = c.refreshMapAfterDelay(ctx)
 		if err != nil {
@@ -132,12 +152,33 @@ func (c *Client) fetchRange(
 	}
 }
 
+// readFromLocation is one round of a read. stripe is nil for a blob with replicas.
+func (c *Client) readFromLocation(
+	ctx context.Context, placementMap *ring.Map, read *rangeRead, stripe *model.Stripe,
+) (*buffer.Buffer, error) {
+	if stripe == nil {
+		return c.readFromHolders(ctx, placementMap, read)
+	}
+	return c.readFromStripe(ctx, placementMap, read, stripe)
+}
+
+func describeUnreadableBlob(blob model.BlobID, stripe *model.Stripe, cause error) error {
+	if stripe == nil {
+		return model.Errorf(model.CodeUnavailable, "no replica of blob %s is readable: %v", blob, cause)
+	}
+	return model.Errorf(model.CodeUnavailable, "blob %s is not readable from stripe %s: %v", blob, stripe.ID, cause)
+}
+
 // waitForRoutes lets the last round of a read use the relays of the live holders. A refused connection fails
 // a round sooner than a relay is found.
-func (c *Client) waitForRoutes(ctx context.Context, placementMap *ring.Map, blob model.BlobID) {
+func (c *Client) waitForRoutes(ctx context.Context, placementMap *ring.Map, blob model.BlobID, stripe *model.Stripe) {
 	ctx, cancel := context.WithTimeout(ctx, maxRouteWait)
 	defer cancel()
-	for _, id := range placementMap.LocateBlob(blob).ListHolders() {
+	holders := placementMap.LocateBlob(blob).ListHolders()
+	if stripe != nil && int(stripe.ID.GetGroup()) < placementMap.GetGroupCount() {
+		holders = placementMap.GetGroup(stripe.ID.GetGroup()).ListHolders()
+	}
+	for _, id := range holders {
 		if holder := placementMap.GetNode(id); !holder.Health.IsDown {
 			c.transport.WaitForRoute(ctx, holder.Address)
 		}

@@ -103,7 +103,25 @@ func TestReadIsRefusedAsOverloadIfTheOnlyLiveHolderIsBusy(t *testing.T) {
 	cluster.nodes[2].server.Close()
 	cluster.nodes[3].server.Close()
 	for range 10 {
-		_, err := client.ReadBlob(t.Context(), blob, model.Seal{}, 0, 5)
+		_, err := client.ReadBlob(t.Context(), blob, model.Seal{}, 0, 5, false)
 		require.Equal(t, model.CodeOverloaded, model.CodeOf(err))
 	}
+}
+
+func TestMissOfTheFlashIsNotLateWhileItsDiskReportsAShortQueue(t *testing.T) {
+	const millisecond = time.Millisecond
+	selector, node := NewNodeSelector(newSystemRandomness(), func(string) {}, nil), &ring.Node{ID: 1}
+	var call nodeCall
+	selector.reads.beginCall(&call, node, 1, 0)
+	call.health.disk.recordReport(20*millisecond, 20*millisecond)
+	require.False(t, call.isInShortDiskQueue(30*millisecond), "without flash, the usual latency is that of the disk")
+	node.HasFlash = true
+	require.True(t, call.isInShortDiskQueue(30*millisecond))
+	require.False(t, call.isInShortDiskQueue(40*millisecond), "the node has stopped answering")
+	call.lateDelay = minLateDelay
+	call.health.succeededAt.Store(int64(35 * millisecond))
+	require.True(t, call.isInShortDiskQueue(40*millisecond), "the read is about to end")
+	require.False(t, call.isInShortDiskQueue(45*millisecond), "the node has stopped answering")
+	call.health.disk.recordReport(50*millisecond, 50*millisecond)
+	require.False(t, call.isInShortDiskQueue(50*millisecond), "the disk has stalled")
 }

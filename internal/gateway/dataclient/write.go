@@ -88,7 +88,7 @@ func (c *Client) WriteBlob(ctx context.Context, label Label, data *buffer.Buffer
 	if err != nil {
 		return StoredBlob{}, describeRunError(ctx, err)
 	}
-	c.link.writes.recordTransfer(data.Len())
+	c.link.recordWrite(ctx, data.Len())
 	return *winner, nil
 }
 
@@ -180,6 +180,9 @@ func (w *blobWrite) completeCall(
 	if err == nil {
 		ack = response.Ack
 		w.client.RecordSlotRequest(response.NeedsWriteSlots)
+		if response.HasFullLog {
+			completed.RecordFullLog(w.client.getTime())
+		}
 	}
 	mustAdvance = w.plan.RecordOutcome(w.client.getTime(), completed, ack, err)
 	if w.plan.winner != nil {

@@ -212,6 +212,9 @@ func (p *WritePlan) chooseHedge(now time.Duration, placementMap *ring.Map) *ring
 func (p *WritePlan) isCallLate(call *nodeCall, now time.Duration) bool {
 	stallDelay := p.selector.getStallDelay()
 	if !call.health.disk.mayExceed(now, stallDelay) {
+		if call.mayWaitForLogSpace(now) {
+			return false
+		}
 		stallDelay = max(stallDelay, hungFactor*call.class.latency.Get())
 	}
 	return call.health.isSilentFor(now, stallDelay) || now-call.startedAt >= call.lateDelay
@@ -271,7 +274,7 @@ func (p *WritePlan) RecordOutcome(now time.Duration, ended WriteCall, ack model.
 		err = model.Errorf(model.CodeUnavailable, "the acknowledgement has incarnation %d, expected %d",
 			ack.Incarnation, call.node.Incarnation)
 	}
-	if err == nil {
+	if err == nil && !call.mayWaitForLogSpace(now) {
 		call.health.writeLatency.addSample(now, now-call.startedAt, call.precedingCount)
 	}
 	p.selector.writes.endCall(call, now, err)

@@ -16,14 +16,22 @@ const (
 	slotDuration = 100 * time.Millisecond
 	// slotLeadTime lets a write reach its owners within the slot.
 	slotLeadTime = 5 * time.Millisecond
-	// The groups change after slotsPerRound slots. A disk may then get two slots in a row.
-	slotsPerRound = 32
-	// drawsPerNode finds two disjoint partitions among six nodes with a probability of 0.9999.
-	drawsPerNode = 32
+	// The groups change after slotsPerRound slots, so that the newest photos, which get most reads, do not have all
+	// their replicas on the disks of one commit. A disk may then get two slots in a row.
+	slotsPerRound = 2
+	// minDrawCount finds two disjoint partitions among six nodes with a probability of 0.9999. With drawsPerNode
+	// further draws, the groups of a large cluster have most of its nodes.
+	minDrawCount = 192
+	drawsPerNode = 4
 	// A gateway's writes beyond maxSlotBytes for each open group are limited by the transfer, and so need all disks.
-	maxSlotBytes = 8 << 20
-	// maxSlotSurplus is the excess over a node's weight from which the ordinary choice corrects it.
-	maxSlotSurplus = maxWriteDeficit / 4
+	maxSlotBytes = 16 << 20
+	// A write of minCorrectingSize avoids a node that exceeds its weight by maxSlotSurplus. A smaller write corrects
+	// little for the further commit that it costs, so it waits for maxSmallWriteSurplus.
+	minCorrectingSize    = 1 << 20
+	maxSlotSurplus       = maxWriteDeficit / 4
+	maxSmallWriteSurplus = maxWriteDeficit * 7 / 8
+	// replacementDrawCount finds a partition with the two other owners among six nodes with a probability of 0.94.
+	replacementDrawCount = 8
 	// requestSmoothing is the reciprocal of an acknowledgement's weight in writeSlots.requestedShare.
 	requestSmoothing = 32
 )
@@ -36,7 +44,7 @@ const (
 // Reads go to the other disks meanwhile, and the acknowledged writes share one frame of the recovery log.
 //
 // For example, six nodes form the groups ABC and DEF. The writes of the first 100 ms go to ABC, and are committed while
-// those of the next 100 ms go to DEF. Gateways whose clocks differ only lose the gain.
+// those of the next 100 ms go to DEF. Five nodes form ABC and ADE. Gateways whose clocks differ only lose the gain.
 // journal/write-slots.md has the measurements.
 type writeSlots struct {
 	mutex sync.Mutex
@@ -81,15 +89,55 @@ func (s *NodeSelector) chooseSlotPartition(
 			}
 		}
 	}
-	isUnfit := func(owner ring.Owner) bool {
-		health := s.writes.getHealth(owner.Node)
-		return health.deficit.byteCount.Load() < -maxSlotSurplus || s.computePenalty(now, health) >= slowOwnerPenalty ||
-			s.domains.isSuspect(placementMap, owner.Node)
+	if unfit := s.listUnfitOwners(now, placementMap, partition, size); len(unfit) > 0 {
+		partition = s.chooseReplacement(now, placementMap, partition, unfit)
 	}
-	if placementMap.GetWritability(partition) != ring.Writable || slices.ContainsFunc(partition.Owners, isUnfit) {
+	if partition == nil || placementMap.GetWritability(partition) != ring.Writable {
 		return nil, 0
 	}
 	return partition, time.Duration(slot+1)*slotDuration - unixTime
+}
+
+// listUnfitOwners returns the owners that are slow, suspect or above their weights.
+func (s *NodeSelector) listUnfitOwners(
+	now time.Duration, placementMap *ring.Map, partition *ring.Partition, size uint32,
+) (unfit []model.NodeID) {
+	maxSurplus := int64(maxSlotSurplus)
+	if size < minCorrectingSize {
+		maxSurplus = maxSmallWriteSurplus
+	}
+	for _, owner := range partition.Owners {
+		health := s.writes.getHealth(owner.Node)
+		if health.deficit.byteCount.Load() < -maxSurplus || s.computePenalty(now, health) >= slowOwnerPenalty ||
+			s.domains.isSuspect(placementMap, owner.Node) {
+			unfit = append(unfit, owner.Node)
+		}
+	}
+	return unfit
+}
+
+// chooseReplacement returns a partition with no unfit owner and many other owners of group, or nil. Its write stays in
+// the slot, so it shares those owners' commit and the slot's frame.
+func (s *NodeSelector) chooseReplacement(
+	now time.Duration, placementMap *ring.Map, group *ring.Partition, unfit []model.NodeID,
+) (chosen *ring.Partition) {
+	mostCommonCount := -1
+	for range replacementDrawCount {
+		candidate, penalty := s.drawPartition(now, placementMap, unfit)
+		if candidate == nil || penalty >= slowOwnerPenalty {
+			break
+		}
+		commonCount := 0
+		for _, owner := range candidate.Owners {
+			if slices.ContainsFunc(group.Owners, func(other ring.Owner) bool { return other.Node == owner.Node }) {
+				commonCount++
+			}
+		}
+		if commonCount > mostCommonCount {
+			chosen, mostCommonCount = candidate, commonCount
+		}
+	}
+	return chosen
 }
 
 // reserveBytes returns the groups, or nil if the write must not use slot.
@@ -112,20 +160,35 @@ func (w *writeSlots) reserveBytes(slot int64, placementMap *ring.Map, size int64
 	return w.groups
 }
 
-// drawGroups returns writable partitions without a common owner. The result depends only on its parameters.
+// drawGroups returns writable partitions without a common owner. If the cluster is too small for two, the second has
+// as few common owners with the first as possible, and not only those. The result depends only on the parameters.
 func drawGroups(placementMap *ring.Map, round int64) (groups []model.PartitionID) {
 	random := rand.New(rand.NewPCG(uint64(round), 0))
 	isTaken := make([]bool, placementMap.GetMaxNodeID()+1)
-	for range drawsPerNode * len(isTaken) {
+	var overlapping *ring.Partition
+	leastCommonCount := placementMap.GetReplicaCount()
+	for range minDrawCount + drawsPerNode*len(isTaken) {
 		partition := placementMap.GetPartition(model.PartitionID(random.IntN(placementMap.GetPartitionCount())))
-		if slices.ContainsFunc(partition.Owners, func(owner ring.Owner) bool { return isTaken[owner.Node] }) ||
-			placementMap.GetWritability(partition) != ring.Writable {
+		commonCount := 0
+		for _, owner := range partition.Owners {
+			if isTaken[owner.Node] {
+				commonCount++
+			}
+		}
+		if commonCount >= leastCommonCount || placementMap.GetWritability(partition) != ring.Writable {
+			continue
+		}
+		if commonCount > 0 {
+			overlapping, leastCommonCount = partition, commonCount
 			continue
 		}
 		groups = append(groups, partition.ID)
 		for _, owner := range partition.Owners {
 			isTaken[owner.Node] = true
 		}
+	}
+	if len(groups) == 1 && overlapping != nil {
+		return append(groups, overlapping.ID)
 	}
 	return groups
 }

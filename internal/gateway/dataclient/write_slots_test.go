@@ -52,9 +52,8 @@ func TestGatewaysWriteToTheSameHalfOfTheDisksInTurn(t *testing.T) {
 	}
 }
 
-func TestWriteAvoidsItsSlot(t *testing.T) {
+func TestWriteUsesNoSlot(t *testing.T) {
 	placementMap := startFakeCluster(t, 6).GetMap()
-	owner := listSlotNodes(t, placementMap, 0)[0]
 	for name, prepare := range map[string]func(*NodeSelector){
 		"the nodes have stopped asking": func(s *NodeSelector) {
 			for range requestSmoothing {
@@ -64,14 +63,6 @@ func TestWriteAvoidsItsSlot(t *testing.T) {
 		"the slot is full": func(s *NodeSelector) {
 			s.chooseSlotPartition(0, testSlotStart, placementMap, maxSlotBytes)
 		},
-		"an owner is above its weight": func(s *NodeSelector) {
-			s.writes.getHealth(owner).deficit.addBytes(-maxSlotSurplus - 1)
-		},
-		"an owner is slow": func(s *NodeSelector) {
-			s.fastestAckLatency.AddSample(slotDuration)
-			s.writes.getHealth(owner).writeLatency.addSample(0, time.Second, 0)
-		},
-		"an owner has stalled": func(s *NodeSelector) { s.writes.getHealth(owner).disk.recordReport(0, time.Second) },
 	} {
 		selector := newSlotSelector()
 		prepare(selector)
@@ -80,8 +71,59 @@ func TestWriteAvoidsItsSlot(t *testing.T) {
 	}
 }
 
-func TestFiveNodesHaveNoSlots(t *testing.T) {
-	partition, _ := newSlotSelector().chooseSlotPartition(0, testSlotStart, startFakeCluster(t, 5).GetMap(), 1000)
+func TestWriteAvoidsAnUnfitOwnerAndStaysInItsSlot(t *testing.T) {
+	placementMap := startFakeCluster(t, 6).GetMap()
+	group := listSlotNodes(t, placementMap, 0)
+	owner := group[0]
+	addSurplus := func(byteCount int64) func(*NodeSelector) {
+		return func(s *NodeSelector) { s.writes.getHealth(owner).deficit.addBytes(-byteCount) }
+	}
+	for name, test := range map[string]struct {
+		prepare   func(*NodeSelector)
+		size      uint32
+		isAvoided bool
+	}{
+		"a large write and a surplus":       {addSurplus(maxSlotSurplus + 1), minCorrectingSize, true},
+		"a small write and a surplus":       {addSurplus(maxSlotSurplus + 1), 1000, false},
+		"a small write and a large surplus": {addSurplus(maxWriteDeficit), 1000, true},
+		"a slow owner": {func(s *NodeSelector) {
+			s.fastestAckLatency.AddSample(slotDuration)
+			s.writes.getHealth(owner).writeLatency.addSample(0, time.Second, 0)
+		}, 1000, true},
+		"a stalled owner": {func(s *NodeSelector) {
+			s.writes.getHealth(owner).disk.recordReport(0, time.Second)
+		}, 1000, true},
+	} {
+		const writeCount = 100
+		commonCount := 0
+		for range writeCount {
+			selector := newSlotSelector()
+			test.prepare(selector)
+			partition, commitDelay := selector.chooseSlotPartition(0, testSlotStart, placementMap, test.size)
+			require.Equal(t, slotDuration, commitDelay, name)
+			require.Equal(t, test.isAvoided, !slices.Contains(partition.ListHolders(), owner), name)
+			for _, node := range partition.ListHolders() {
+				if slices.Contains(group, node) {
+					commonCount++
+				}
+			}
+		}
+		require.Greater(t, commonCount, writeCount*3/2, "%s: a random partition has 1.2 common owners", name)
+	}
+}
+
+func TestSlotsOfASmallClusterOverlapAsLittleAsPossible(t *testing.T) {
+	for nodeCount := 4; nodeCount <= 5; nodeCount++ {
+		placementMap := startFakeCluster(t, nodeCount).GetMap()
+		first, second := listSlotNodes(t, placementMap, 0), listSlotNodes(t, placementMap, 1)
+		require.Len(t, first, 3)
+		require.Len(t, second, 3)
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(append(first, second...)))), nodeCount)
+	}
+}
+
+func TestThreeNodesHaveNoSlots(t *testing.T) {
+	partition, _ := newSlotSelector().chooseSlotPartition(0, testSlotStart, startFakeCluster(t, 3).GetMap(), 1000)
 	require.Nil(t, partition)
 }
 

@@ -138,7 +138,7 @@ func (c *testCluster) GetState() indexquery.State {
 func (c *testCluster) WriteBlob(
 	_ context.Context, label dataclient.Label, data *buffer.Buffer,
 ) (dataclient.StoredBlob, error) {
-	if crc := model.ComputeCRC(data.Bytes); *label.CRC != crc {
+	if crc := model.ComputeCRC(data.Bytes); label.CRC != nil && *label.CRC != crc {
 		return dataclient.StoredBlob{}, model.Errorf(model.CodeBlobCorrupt, "CRC %x, expected %x", *label.CRC, crc)
 	}
 	c.mutex.Lock()
@@ -158,7 +158,7 @@ func (c *testCluster) WriteBlob(
 }
 
 func (c *testCluster) ReadBlob(
-	_ context.Context, blob model.BlobRef, blobSeal model.Seal, offset, length int,
+	_ context.Context, blob model.BlobRef, blobSeal model.Seal, offset, length int, _ bool,
 ) (dataclient.Extent, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

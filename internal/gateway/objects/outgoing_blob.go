@@ -1,6 +1,8 @@
 package objects
 
 import (
+	"sync"
+
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/md5lanes"
 	"photostore/internal/cluster/model"
@@ -11,6 +13,9 @@ import (
 // sealBatchSize is the content for which sealing waits at a time. A smaller batch costs more wake-ups, and a larger
 // one leaves more to seal after the MD5 has ended.
 const sealBatchSize = 8 * model.BlockContentSize
+
+// copyBatchSize is the content that one goroutine of sealCopy seals, in about 0.5 ms.
+const copyBatchSize = 16 * model.BlockContentSize
 
 // outgoingBlob is a blob on its way to the data nodes. Its content arrives at the offsets of the sealed blocks, with
 // a gap for each tag, so each block can be sealed where it is as soon as it has been hashed.
@@ -68,6 +73,25 @@ func (b *outgoingBlob) sealBlocks() {
 		b.crc = model.UpdateCRC(b.crc, block)
 	}
 	b.data.Bytes, b.label.CRC = b.data.Bytes[:model.ComputeSealedSize(b.contentSize)], &b.crc
+}
+
+// sealCopy is the alternative to sealBlocks that does not wait for the MD5. It returns a blob with the bytes to store
+// in a buffer of its own, and leaves the content unchanged.
+func (b *outgoingBlob) sealCopy() *outgoingBlob {
+	sealed := allocateBlob(b.contentSize)
+	sealed.contentSize, sealed.index, sealed.cipher, sealed.label = b.contentSize, b.index, b.cipher, b.label
+	var workers sync.WaitGroup
+	for start := 0; start < b.contentSize; start += copyBatchSize {
+		cipher, end := b.cipher.Clone(), min(start+copyBatchSize, b.contentSize)
+		workers.Go(func() {
+			for offset := start; offset < end; offset += model.BlockContentSize {
+				cipher.SealBlockInto(
+					sealed.getBlock(offset, end), offset/model.BlockContentSize, b.getBlock(offset, end))
+			}
+		})
+	}
+	workers.Wait()
+	return sealed
 }
 
 func (b *outgoingBlob) releaseBuffer() {

@@ -23,7 +23,8 @@ type Payload struct {
 	ChecksumAlgorithm model.ChecksumAlgorithm
 	// KnownMD5, unless nil, replaces the hashing. It must come from a manifest whose bytes Reader verifies.
 	KnownMD5 *[md5.Size]byte
-	// Verify, unless nil, is called after io.EOF and before the last blob is written. Its error is returned unchanged.
+	// Verify, unless nil, is called after io.EOF and before the commit, possibly more than once. Unless the payload is
+	// a part, that is also before the last blob is written. Its error is returned unchanged.
 	Verify func(PayloadHashes) error
 	// Authorize, unless nil, is called before each attempt to commit, once the last blob is stored, and after
 	// a failure. It always has the same result. Its error is returned unchanged.
@@ -32,18 +33,33 @@ type Payload struct {
 
 // PutRequest describes a new version of a key.
 type PutRequest struct {
-	Requester  metaclient.Requester
-	Bucket     *model.Bucket
-	Key        string
-	Attributes model.Attributes
-	Condition  indexcmd.Condition
-	Source     indexcmd.SelfCopy
-	Payload    Payload
+	Requester    metaclient.Requester
+	Bucket       *model.Bucket
+	Key          string
+	Attributes   model.Attributes
+	Condition    indexcmd.Condition
+	Source       indexcmd.SelfCopy
+	StorageClass model.StorageClass
+	Payload      Payload
+	// Lock and IgnoresQuota are those of the manifest and the command.
+	Lock         model.ObjectLock
+	IgnoresQuota bool
 	// Original, unless nil, is the version whose verified body is Payload. The new version keeps its entity tag,
 	// checksum and parts.
 	Original *model.Object
 	// FirstVersion, unless zero, marks the version as a copy of the upload with that ID.
 	FirstVersion model.VersionID
+	// EventType is that of indexcmd.PutObject.
+	EventType model.EventType
+}
+
+// buildCommand adds all that the request determines to summary, which describes the content.
+func (r *PutRequest) buildCommand(summary model.Object) indexcmd.Command {
+	summary.Key, summary.StorageClass, summary.FirstVersion = r.Key, r.StorageClass, r.FirstVersion
+	summary.Lock = r.Lock
+	return indexcmd.Command{IgnoresQuota: r.IgnoresQuota, PutObject: &indexcmd.PutObject{
+		Bucket: r.Bucket.ID, Object: summary, Condition: r.Condition, Source: r.Source, EventType: r.EventType,
+	}}
 }
 
 // PartRequest describes a part of a multipart upload.
@@ -66,16 +82,14 @@ func (s *Store) Put(ctx context.Context, request PutRequest) (*model.Object, err
 	}
 	result, err := upload.storeAndCommit(ctx,
 		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
-			object = upload.sealer.buildSummary(hashes)
-			object.Key, object.Blobs, object.Seals = request.Key, blobs, upload.sealer.seals
-			if object.FirstVersion = request.FirstVersion; request.Original != nil {
-				object.Parts = request.Original.Parts
+			summary := upload.sealer.buildSummary(hashes)
+			if summary.Blobs, summary.Seals = blobs, upload.sealer.seals; request.Original != nil {
+				summary.Parts = request.Original.Parts
 			}
-			return indexcmd.Command{PutObject: &indexcmd.PutObject{
-				Bucket: request.Bucket.ID, Object: object, Placement: placement,
-				Upload: upload.uploadID, Condition: request.Condition,
-				Source: request.Source,
-			}}
+			command := request.buildCommand(summary)
+			command.PutObject.Placement, command.PutObject.Upload = placement, upload.uploadID
+			object = command.PutObject.Object
+			return command
 		})
 	if err != nil {
 		if request.Payload.Authorize != nil {

@@ -144,7 +144,8 @@ func (r *Reader) readRange(selected blobRange) (dataclient.Extent, error) {
 	if !selected.isFirst {
 		ctx = admission.WithTransferInProgress(ctx)
 	}
-	return r.blobs.ReadBlob(ctx, selected.blob, selected.seal, selected.offset, selected.length)
+	mayBeCoded := r.object.StorageClass.IsCoded()
+	return r.blobs.ReadBlob(ctx, selected.blob, selected.seal, selected.offset, selected.length, mayBeCoded)
 }
 
 // advanceBlob replaces the current blob with the next, or sets r.err.

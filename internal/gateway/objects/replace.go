@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"slices"
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/seal"
@@ -17,7 +19,7 @@ import (
 // has other blobs by then. version has a blob.
 func (s *Store) ReplaceBlobs(
 	ctx context.Context, bucket *model.Bucket, version *model.Object, content io.Reader,
-) error {
+) (err error) {
 	// The descriptor names the algorithm for salvage. The value of a multipart object may be composite.
 	var expected model.Checksum
 	if len(version.Checksum.Value) > 0 {
@@ -43,7 +45,15 @@ func (s *Store) ReplaceBlobs(
 			ReplacedBlob: version.Blobs[0].ID,
 		}},
 	}
-	_, err := upload.storeAndCommit(ctx,
+	defer func() {
+		if err != nil && upload.uploadID != 0 {
+			err = upload.abandonInternalUpload(ctx, err)
+		}
+	}()
+	if err := upload.beginReplacement(ctx, version); err != nil {
+		return err
+	}
+	_, err = upload.storeAndCommit(ctx,
 		func(_ PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
 			return indexcmd.Command{ReplaceBlobs: &indexcmd.ReplaceBlobs{
 				Target:  indexcmd.ObjectKey{Bucket: bucket.ID, Key: version.Key},
@@ -52,8 +62,22 @@ func (s *Store) ReplaceBlobs(
 				SealedTags: version.Attributes.Tags,
 			}}
 		})
-	if err != nil && upload.uploadID != 0 {
-		err = upload.abandonInternalUpload(ctx, err)
+	return err
+}
+
+// beginReplacement creates the internal upload, and then checks that version still has its blobs. If a client deletes
+// the version, the new blobs therefore belong to an upload that began before that, which the proof of erasure awaits.
+func (t *transfer) beginReplacement(ctx context.Context, version *model.Object) error {
+	if err := t.ensureUpload(ctx); err != nil {
+		return err
+	}
+	result, _, err := t.store.index.Query(ctx, indexquery.Query{
+		Resolve:        &indexquery.ResolveQuery{Bucket: t.bucket.Name, Key: t.key, Version: version.Version},
+		IgnoresClosure: true,
+	})
+	if err == nil && (result.Object == nil || !slices.Equal(result.Object.Blobs, version.Blobs)) {
+		return model.Errorf(model.CodePreconditionFailed,
+			"version %d has been removed, or has other blobs", version.Version)
 	}
 	return err
 }

@@ -29,7 +29,9 @@ type Index interface {
 // Blobs stores and reads blobs. *dataclient.Client implements it and documents the methods.
 type Blobs interface {
 	WriteBlob(ctx context.Context, label dataclient.Label, data *buffer.Buffer) (dataclient.StoredBlob, error)
-	ReadBlob(ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int) (dataclient.Extent, error)
+	ReadBlob(
+		ctx context.Context, blob model.BlobRef, seal model.Seal, offset, length int, mayBeCoded bool,
+	) (dataclient.Extent, error)
 }
 
 // Store is safe for concurrent use.

@@ -17,6 +17,9 @@ import (
 // maxPlacementAttempts bounds the writes of one blob whose partition changes owners before each commit.
 const maxPlacementAttempts = 8
 
+// minEarlyWriteSize is the smallest last blob of a part that is written before its MD5 has ended, which takes 2 ms.
+const minEarlyWriteSize = 1 << 20
+
 // The delay between those writes doubles, so that together they outlast a data node's heartbeat interval.
 const (
 	minPlacementDelay = 5 * time.Millisecond
@@ -244,24 +247,38 @@ func (t *transfer) awaitOldestBlob() error {
 	return outcome.err
 }
 
-// commitLastBlob verifies the payload before it writes the last blob, whose descriptor tells
-// salvage that the payload is whole.
+// commitLastBlob verifies the payload before it writes the last blob, whose descriptor tells salvage that the payload
+// is whole. A part needs no such proof, because the entity tag of its upload's completion covers it. If there is memory
+// for a sealed copy, its last blob is therefore written during the MD5, and only the commit waits for both.
 func (t *transfer) commitLastBlob(
 	ctx context.Context, blob *outgoingBlob, buildCommand commandBuilder,
 ) (indexcmd.CommandResult, error) {
-	if err := t.sealer.refreshKey(ctx, t.store.keys); err != nil {
+	writesEarly, err := t.reserveSealedCopy(blob)
+	if err == nil {
+		err = t.sealer.refreshKey(ctx, t.store.keys)
+	}
+	if err != nil {
 		return indexcmd.CommandResult{}, err
 	}
 	t.sealer.drawSeal(blob)
-	blob.sealBlocks()
-	hashes := t.digester.computeHashes()
-	if t.payload.Verify != nil {
-		if err := t.payload.Verify(hashes); err != nil {
+	var hashes PayloadHashes
+	if writesEarly {
+		blob = blob.sealCopy()
+		defer blob.releaseBuffer()
+		hashes.Size, t.sealer.common.OmitsMD5 = t.digester.size, true
+	} else {
+		blob.sealBlocks()
+		if hashes, err = t.verifyPayload(); err != nil {
 			return indexcmd.CommandResult{}, err
 		}
 	}
 	t.sealer.describeBlob(blob, new(t.sealer.buildSummary(hashes)))
 	buildFinalCommand := func(last dataclient.StoredBlob) (indexcmd.Command, error) {
+		if writesEarly {
+			if hashes, err = t.verifyPayload(); err != nil {
+				return indexcmd.Command{}, err
+			}
+		}
 		for len(t.staging) > 0 {
 			if err := t.awaitOldestBlob(); err != nil {
 				return indexcmd.Command{}, err
@@ -276,6 +293,32 @@ func (t *transfer) commitLastBlob(
 	}
 	// An empty payload has a blob only for its descriptor, without which salvage could not rebuild the object.
 	return t.writeAndCommit(ctx, blob, buildFinalCommand)
+}
+
+// reserveSealedCopy reports whether the last blob is that of a part which gains from an early write, and the transfer
+// holds the memory for a second buffer.
+func (t *transfer) reserveSealedCopy(last *outgoingBlob) (isReserved bool, _ error) {
+	if t.sealer.common.PartNumber == 0 || last.hashing == nil || last.contentSize < minEarlyWriteSize ||
+		t.store.index.GetState().Format < model.Format5 {
+		return false, nil
+	}
+	for len(t.staging)+2 > t.memory.blobCount && !t.memory.tryGrow() {
+		if len(t.staging) == 0 {
+			return false, nil
+		}
+		if err := t.awaitOldestBlob(); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// verifyPayload waits for the MD5.
+func (t *transfer) verifyPayload() (hashes PayloadHashes, err error) {
+	if hashes = t.digester.computeHashes(); t.payload.Verify != nil {
+		err = t.payload.Verify(hashes)
+	}
+	return hashes, err
 }
 
 // writeAndCommit takes a sealed blob that has its descriptor. It writes the blob again under a new ID while

@@ -20,10 +20,12 @@ const (
 	Data
 	Commit
 	Client
-	phaseCount
+	PhaseCount
 )
 
-var phaseFields = [phaseCount]string{"admission_ms", "lookup_ms", "query_ms", "data_ms", "commit_ms", "client_ms"}
+func (p Phase) String() string {
+	return [PhaseCount]string{"admission", "lookup", "query", "data", "commit", "client"}[p]
+}
 
 // Subject describes a request. Bucket is empty unless the bucket exists.
 type Subject struct{ RequestID, Operation, Bucket, Key string }
@@ -31,7 +33,7 @@ type Subject struct{ RequestID, Operation, Bucket, Key string }
 // Trace belongs to the current request of one connection. Its Record methods are safe for concurrent use, and do
 // nothing for a nil Trace.
 type Trace struct {
-	durations [phaseCount]atomic.Int64
+	durations [PhaseCount]atomic.Int64
 	// Subject belongs to the connection's goroutine.
 	Subject Subject
 
@@ -100,8 +102,8 @@ func (t *Trace) ListAttributes() []slog.Attr {
 		slog.String("request_id", t.Subject.RequestID), slog.String("operation", t.Subject.Operation),
 		slog.String("bucket", t.Subject.Bucket), slog.String("key", t.Subject.Key),
 	}
-	for phase, field := range phaseFields {
-		attributes = append(attributes, slog.Int64(field, t.GetDuration(Phase(phase)).Milliseconds()))
+	for phase := range PhaseCount {
+		attributes = append(attributes, slog.Int64(phase.String()+"_ms", t.GetDuration(phase).Milliseconds()))
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

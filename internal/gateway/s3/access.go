@@ -1,185 +1,302 @@
 package s3
 
 import (
+	"context"
 	"net/http"
 	"slices"
+	"time"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/s3/policy"
-	"photostore/internal/gateway/sigv4"
 )
 
-// getAccessKeyID is empty for an anonymous request. A further lookup for the request repeats it, because
-// a closed cluster answers only the lookups of the access key that it admits.
-func (r *request) getAccessKeyID() string {
-	if r.accessKey == nil {
-		return ""
+// This file says which accesses each operation needs. policy.Authorize decides each of them.
+
+// maxMatchedHeaderSize bounds the time of matching a pattern of a session policy, which the caller has chosen too.
+const maxMatchedHeaderSize = 1024
+
+// decideAccess evaluates access in bucket, which is nil if the request has no existing bucket.
+func (r *request) decideAccess(bucket *model.Bucket, access *policy.Access) policy.Decision {
+	query := policy.Request{Caller: r.caller, Access: *access, Bucket: r.bucketName}
+	if bucket != nil {
+		query.Bucket, query.IsVersioned = bucket.Name, bucket.Versioning == model.VersioningEnabled
+		query.BucketPolicy = r.handler.settings.getSettings(bucket).policy
 	}
-	return r.accessKey.ID
+	if query.HasPolicy() {
+		query.Client = r.getClient()
+	}
+	return policy.Authorize(&query)
 }
 
-// hasBucketRight ignores the access key's prefixes, so it must not authorize access to an object.
-func (r *request) hasBucketRight(bucketName string, rights model.Right) bool {
-	return r.accessKey != nil && r.accessKey.HasBucketRight(bucketName, rights)
+func (r *request) getClient() policy.Client {
+	if r.client.Time.IsZero() {
+		referer, userAgent := r.getHeader("Referer"), r.getHeader("User-Agent")
+		r.client = policy.Client{
+			Referer:   referer[:min(len(referer), maxMatchedHeaderSize)],
+			UserAgent: userAgent[:min(len(userAgent), maxMatchedHeaderSize)], Time: time.Now(),
+		}
+		r.client.Address, r.client.IsSecure = r.handler.trustedProxies.findClient(r.Request)
+	}
+	return r.client
 }
 
-// hasObjectRight reports whether the caller holds any of rights on a key, or on a listing's prefix.
-func (r *request) hasObjectRight(bucketName, key string, rights model.Right) bool {
-	return r.accessKey != nil && r.accessKey.HasObjectRight(bucketName, key, rights)
+// requireAccess returns AccessDenied unless access is allowed in the request's bucket. For a mutation, that must
+// still hold at its commit; see Reauthorize.
+func (r *request) requireAccess(access policy.Access) error {
+	if decision := r.decideAccess(r.bucket, &access); !decision.IsAllowed() {
+		return r.newAccessDeniedError(r.bucketName, access.Action, decision)
+	}
+	if r.isMutation() {
+		if r.requiredAccesses == nil {
+			r.requiredAccesses = r.accessStorage[:0]
+		}
+		r.requiredAccesses = append(r.requiredAccesses, access)
+	}
+	return nil
 }
 
-func (r *request) newAccessDeniedError(bucketName string) error {
-	if r.accessKey == nil {
+// requireAction is requireAccess for a further action on a key of the request's bucket.
+func (r *request) requireAction(action policy.Action, key string) error {
+	return r.requireAccess(policy.Access{Action: action, Key: key})
+}
+
+func (r *request) newAccessDeniedError(bucketName string, action policy.Action, decision policy.Decision) error {
+	const subject = "the access key %s is not allowed %s in the bucket %q"
+	switch {
+	case decision == policy.Denied:
+		return model.Errorf(apierror.AccessDenied, "a policy denies %s in the bucket %q", action, bucketName)
+	case r.accessKey == nil:
 		return model.Errorf(apierror.AccessDenied,
 			"%s needs a signature, because the resource is not public", r.operation.name)
-	}
-	const format = "the access key %s lacks the right for %s in the bucket %q"
-	if len(r.accessKey.Prefixes) > 0 {
+	case decision == policy.OutsideSession:
 		return model.Errorf(apierror.AccessDenied,
-			format+", or the key is outside its prefixes", r.accessKey.ID, r.operation.name, bucketName)
+			"the session policy does not allow %s on this resource in the bucket %q", action, bucketName)
+	case decision == policy.Restricted:
+		return model.Errorf(apierror.AccessDenied,
+			subject+", because it may not delete or destroy", r.accessKey.ID, action, bucketName)
+	case action == policy.PublishObject || action == policy.PublishObjectVersion:
+		return model.Errorf(apierror.AccessDenied,
+			"the access key %s needs the right to read an existing object to make it public", r.accessKey.ID)
+	case len(r.accessKey.Prefixes) > 0:
+		return model.Errorf(apierror.AccessDenied,
+			subject+", or the key is outside its prefixes", r.accessKey.ID, action, bucketName)
 	}
-	return model.Errorf(apierror.AccessDenied, format, r.accessKey.ID, r.operation.name, bucketName)
+	return model.Errorf(apierror.AccessDenied, subject, r.accessKey.ID, action, bucketName)
 }
 
-// requireAccess returns AccessDenied for the request's bucket, unless isAllowed.
-func (r *request) requireAccess(isAllowed bool) error {
-	if !isAllowed {
-		return r.newAccessDeniedError(r.bucketName)
+// Reauthorize implements metaclient.Authorization. The index has refused the request's command because a policy has
+// changed since its lookup, so it repeats the lookup and each decision.
+func (r *request) Reauthorize(ctx context.Context) (policyVersion uint64, err error) {
+	resolution, err := r.index.Resolve(ctx, r.getAccessKeyID(), r.bucketName, "", model.LatestVersion)
+	switch {
+	case err != nil:
+		return 0, err
+	case resolution.Bucket == nil || resolution.Bucket.ID != r.bucket.ID:
+		return 0, newNoSuchBucketError(r.bucketName)
+	case r.accessKey != nil && (resolution.AccessKey == nil || resolution.AccessKey.CreatedAt != r.accessKey.CreatedAt):
+		return 0, indexcmd.ErrAccessKeyRevoked
 	}
-	return nil
-}
-
-func requireSignature(_ *Handler, r *request) error { return r.requireAccess(r.accessKey != nil) }
-
-// refuseSignature authorizes a browser POST, whose signature is in the form and is checked later.
-func refuseSignature(_ *Handler, r *request) error {
-	if r.signature != nil {
-		return model.Errorf(model.CodeInvalidArgument,
-			"a POST upload must be signed in its form, not in a header or the URL")
+	if r.caller, err = r.handler.describeCaller(resolution.AccessKey, r.token); err != nil {
+		return 0, err
 	}
-	return nil
-}
-
-// checkVersion2Coverage refuses an operation whose meaning a Version 2 signature does not fix.
-func (r *request) checkVersion2Coverage() error {
-	var unsignedParameter string
-	switch subresource := r.operation.subresource; {
-	case !r.signature.IsVersion2:
-		return nil
-	case slices.Contains(r.operation.parameters, "prefix"):
-		// The sender of a signed header holds the secret, and could sign any other prefix too.
-		if !r.signature.IsPresigned {
-			return nil
+	for _, access := range r.requiredAccesses {
+		if access.Unknown&policy.ExistingTags != 0 && r.object == nil && r.needsExistingTags(resolution.Bucket) {
+			return 0, indexcmd.ErrPolicyChanged // The client's retry reads the tags.
 		}
-		unsignedParameter = "prefix"
-	case subresource == "" || sigv4.IsSubresourceV2(subresource):
-		return nil
-	default:
-		unsignedParameter = subresource
+		if decision := r.decideAccess(resolution.Bucket, &access); !decision.IsAllowed() {
+			return 0, r.newAccessDeniedError(r.bucketName, access.Action, decision)
+		}
 	}
-	return model.Errorf(apierror.AccessDenied,
-		"%s needs Signature Version 4 (s3v4), because Version 2 does not sign the query parameter %q",
-		r.operation.name, unsignedParameter)
+	return model.SumPolicyVersions(resolution.AccessKey, resolution.Bucket), nil
 }
 
-// requireRight admits an access key that holds any of rights on the request's key or, if there is
-// none, on the whole bucket.
-func requireRight(rights model.Right) step {
-	return func(_ *Handler, r *request) error {
-		return r.requireAccess(r.hasObjectRight(r.bucketName, r.key, rights))
+// describeAccess returns the access that the request's route names, as far as its header tells.
+func (r *request) describeAccess() policy.Access {
+	access := policy.Access{
+		Action: r.operation.action.ForVersion(r.version), Key: r.key, Unknown: r.operation.laterFacts,
 	}
-}
-
-// requireMembership admits an access key with any right in the bucket, or everyone if action is public.
-func requireMembership(action policy.Action) step {
-	return func(h *Handler, r *request) error {
-		isMember := r.hasBucketRight(r.bucketName, model.RightRead|model.RightWrite)
-		access := policy.Access{Action: action, Bucket: r.bucketName}
-		return r.requireAccess(isMember || h.settings.getSettings(r.bucket).allowsEveryone(access))
+	switch {
+	case r.isMutation():
+		access.Header = r.Header
+	case r.object != nil:
+		access.ExistingTags = r.object.Attributes.Tags
+	case r.key == "" && r.bucket != nil:
+		access.HasPublicACL = r.handler.settings.getSettings(r.bucket).isListable
 	}
-}
-
-// requireListRight admits an access key that holds any of rights on the listed prefix, or everyone
-// if action is public for it.
-func requireListRight(rights model.Right, action policy.Action) step {
-	return func(h *Handler, r *request) error {
-		access := policy.Access{Action: action, Bucket: r.bucketName}
+	if slices.Contains(r.operation.parameters, "delimiter") {
 		access.Prefix, access.Delimiter = r.query.GetValue("prefix"), r.query.GetValue("delimiter")
-		hasRight := r.hasObjectRight(r.bucketName, access.Prefix, rights)
-		return r.requireAccess(hasRight || h.settings.getSettings(r.bucket).allowsEveryone(access))
 	}
-}
-
-// requireDeleteRight leaves the keys in the body of DeleteObjects to be checked one by one.
-func requireDeleteRight(_ *Handler, r *request) error {
-	if r.key == "" {
-		return r.requireAccess(r.hasBucketRight(r.bucketName, model.RightWrite) && !r.accessKey.DeniesDeletes)
+	if slices.Contains(r.operation.parameters, "max-keys") {
+		access.MaxKeys = r.query.GetValue("max-keys")
 	}
-	return r.authorizeDelete(r.key, r.version)
+	return access
 }
 
-func (r *request) authorizeDelete(key string, version model.VersionID) error {
-	return r.requireAccess(r.hasObjectRight(r.bucketName, key, model.RightWrite) && !r.accessKey.DeniesDeletes &&
-		(version == model.LatestVersion || !r.accessKey.DeniesDestruction))
+// authorizeRoute is the default of operation.authorize.
+func authorizeRoute(_ *Handler, r *request) error { return r.requireAccess(r.describeAccess()) }
+
+// findDenial returns the error of a request that a policy denies, or nil. It precedes the errors of invalid headers,
+// because a policy may exist to deny those headers.
+func (r *request) findDenial() error {
+	if access := r.describeAccess(); r.decideAccess(r.bucket, &access) == policy.Denied {
+		return r.newAccessDeniedError(r.bucketName, access.Action, policy.Denied)
+	}
+	return nil
 }
 
-// requireTagRight admits an access key that may delete the version, since tags select it for lifecycle rules.
-func requireTagRight(_ *Handler, r *request) error {
-	if err := r.authorizeDelete(r.key, r.version); err != nil {
+// authorizeDeleteObjects refuses a caller who may delete nothing. The handler authorizes each key.
+func authorizeDeleteObjects(h *Handler, r *request) error {
+	anyVersion := policy.Access{Action: policy.DeleteObjectVersion, Unknown: policy.ObjectKey}
+	if r.decideAccess(r.bucket, &anyVersion).IsAllowed() {
+		return nil
+	}
+	return authorizeRoute(h, r)
+}
+
+// authorizeNewObject takes the attributes that a version will really have, and its request's headers or form fields.
+func (r *request) authorizeNewObject(header http.Header, attributes model.Attributes) error {
+	access := policy.Access{Action: policy.PutObject, Key: r.key, Header: header, NewTags: attributes.Tags}
+	err := r.requireAccess(access)
+	if access.Action = policy.TagNewObject; err == nil && len(attributes.Tags) > 0 {
+		err = r.requireAccess(access)
+	}
+	if access.Action = policy.PutObjectACL; err == nil && attributes.IsPublic {
+		err = r.requireAccess(access)
+	}
+	return err
+}
+
+// authorizeNewBucket needs the action of each setting that CreateBucket asks for, as in S3. Like that operation's own
+// action, they do not depend on the policy of an existing bucket.
+func (r *request) authorizeNewBucket(bucket *model.Bucket) error {
+	for _, setting := range []struct {
+		action policy.Action
+		isSet  bool
+	}{
+		{policy.PutBucketACL, bucket.Documents[model.DocumentACL] != nil},
+		{policy.PutBucketOwnershipControls, bucket.Documents[model.DocumentOwnership] != nil},
+		{policy.PutBucketTagging, bucket.Documents[model.DocumentTags] != nil},
+		{policy.PutBucketObjectLockConfiguration, bucket.Lock.IsEnabled},
+		{policy.PutBucketVersioning, bucket.Lock.IsEnabled},
+	} {
+		decision := r.decideAccess(nil, &policy.Access{Action: setting.action, Header: r.Header})
+		if setting.isSet && !decision.IsAllowed() {
+			return r.newAccessDeniedError(bucket.Name, setting.action, decision)
+		}
+	}
+	return nil
+}
+
+// authorizeSelfCopy treats a copy within one key as a change of source, whose tags or ACL it may replace.
+func (r *request) authorizeSelfCopy(source *model.Object, attributes model.Attributes, replacesTags bool) (err error) {
+	access := policy.Access{
+		Key: r.key, Header: r.Header, NewTags: attributes.Tags, ExistingTags: source.Attributes.Tags,
+	}
+	if access.Action = policy.RetagByCopy; replacesTags {
+		err = r.requireAccess(access)
+	}
+	if access.Action = policy.PublishObject; err == nil && attributes.IsPublic {
+		err = r.requireAccess(access)
+	}
+	return err
+}
+
+// authorizeUpdate completes the authorization of a change of an existing version's tags or ACL. If that depends on the
+// version's present tags, it makes update conditional on them.
+func (h *Handler) authorizeUpdate(r *request, update *indexcmd.UpdateObject) error {
+	access := policy.Access{
+		Action: r.operation.action.ForVersion(r.version), Key: r.key, NewTags: update.Tags,
+		Unknown: policy.ExistingTags,
+	}
+	if r.needsExistingTags(r.bucket) {
+		resolution, err := h.index.Resolve(r.Context(), r.getAccessKeyID(), r.bucketName, r.key, r.version)
+		if err != nil {
+			return err
+		}
+		if r.object = resolution.Object; r.object != nil {
+			access.ExistingTags = r.object.Attributes.Tags
+		}
+		access.Unknown, update.ChecksTags, update.ExpectedTags = 0, true, access.ExistingTags
+	}
+	if update.IsPublic != nil {
+		access.Header = r.describeNewACL(*update.IsPublic)
+	}
+	err := r.requireAccess(access)
+	if err == nil && update.IsPublic != nil && *update.IsPublic {
+		access.Action = policy.PublishObject.ForVersion(r.version)
+		err = r.requireAccess(access)
+	}
+	return err
+}
+
+func (r *request) needsExistingTags(bucket *model.Bucket) bool {
+	return r.handler.settings.getSettings(bucket).policy.NeedsFacts(policy.ExistingTags) ||
+		r.caller.RolePolicy.NeedsFacts(policy.ExistingTags) || r.caller.SessionPolicy.NeedsFacts(policy.ExistingTags)
+}
+
+// mayRead reports whether the caller may see the tags or the lock of object, which no public ACL reveals.
+func (r *request) mayRead(action policy.Action, bucket *model.Bucket, object *model.Object) bool {
+	access := policy.Access{Action: action, Key: object.Key, ExistingTags: object.Attributes.Tags}
+	return r.decideAccess(bucket, &access).IsAllowed()
+}
+
+func (r *request) mayReadTags(bucket *model.Bucket, object *model.Object, isLatest bool) bool {
+	if isLatest {
+		return r.mayRead(policy.GetObjectTagging, bucket, object)
+	}
+	return r.mayRead(policy.GetObjectVersionTagging, bucket, object)
+}
+
+// isBucketVisible reports whether ListBuckets shows a bucket. A session sees the buckets of its parent.
+func (r *request) isBucketVisible(name string) bool {
+	query := policy.Request{Caller: r.caller, Bucket: name, Access: policy.Access{Action: policy.HeadBucket}}
+	query.Caller.SessionPolicy = nil
+	if query.HasPolicy() {
+		query.Client = r.getClient()
+	}
+	return policy.Authorize(&query).IsAllowed()
+}
+
+func authorizeDownload(h *Handler, r *request) error {
+	return h.authorizeRead(r, r.bucket, r.key, r.version, r.object)
+}
+
+// authorizeAttributes needs the right to download too, as in S3.
+func authorizeAttributes(h *Handler, r *request) error {
+	if err := authorizeRoute(h, r); err != nil {
 		return err
 	}
-	return r.requireAccess(!r.accessKey.DeniesDestruction || r.bucket.Versioning == model.VersioningEnabled)
-}
-
-func requireReadableObject(h *Handler, r *request) error {
-	return h.authorizeRead(r, r.bucket, r.key, r.version, r.object)
+	return authorizeDownload(h, r)
 }
 
 // authorizeRead admits a caller who may read the object or, if there is none, may learn that.
 func (h *Handler) authorizeRead(
 	r *request, bucket *model.Bucket, key string, version model.VersionID, object *model.Object,
 ) error {
-	if r.hasObjectRight(bucket.Name, key, model.RightRead) {
+	settings, exists := h.settings.getSettings(bucket), object != nil && !object.IsDeleteMarker
+	access := policy.Access{Action: policy.GetObject.ForVersion(version), Key: key}
+	if exists {
+		access.ExistingTags, access.HasPublicACL = object.Attributes.Tags, settings.hasPublicACL(object)
+	}
+	decision := r.decideAccess(bucket, &access)
+	if !exists && !decision.IsAllowed() && decision != policy.Denied {
+		listing := policy.Access{Action: policy.ListBucket, Prefix: key, HasPublicACL: settings.isListable}
+		if byListing := r.decideAccess(bucket, &listing); byListing.IsAllowed() {
+			decision = byListing
+		}
+	}
+	switch decision {
+	case policy.Allowed:
 		return nil
+	case policy.AllowedPublicly:
+		return h.authorizeVersionID(r, bucket.Name, key, version)
 	}
-	read := policy.Access{Action: policy.GetObject, Bucket: bucket.Name, Key: key}
-	if version != model.LatestVersion {
-		read.Action = policy.GetObjectVersion
-	}
-	settings := h.settings.getSettings(bucket)
-	isPublic := settings.allowsEveryone(read)
-	if object != nil && !object.IsDeleteMarker {
-		isPublic = isPublic || settings.hasPublicACL(object)
-	} else {
-		listing := policy.Access{Action: policy.ListBucket, Bucket: bucket.Name, Prefix: key}
-		isPublic = isPublic || settings.allowsEveryone(listing)
-	}
-	if !isPublic {
-		return r.newAccessDeniedError(bucket.Name)
-	}
-	return h.authorizeVersionID(r, bucket.Name, key, version)
+	return r.newAccessDeniedError(bucket.Name, access.Action, decision)
 }
 
-// servePreflight answers a CORS preflight request, which browsers never sign.
-func (h *Handler) servePreflight(r *request) error {
-	origin, method := r.getHeader("Origin"), r.getHeader("Access-Control-Request-Method")
-	if origin == "" || method == "" || r.bucketName == "" {
-		return model.Errorf(model.CodeInvalidRequest,
-			"a preflight request needs a bucket and the headers Origin and Access-Control-Request-Method")
-	}
-	resolution, err := h.index.Resolve(r.Context(), "", r.bucketName, "", model.LatestVersion)
-	if err != nil {
-		return err
-	}
-	if resolution.Bucket == nil {
-		return newNoSuchBucketError(r.bucketName)
-	}
-	configuration := &h.settings.getSettings(resolution.Bucket).cors
-	if !configuration.SetHeaders(r.writer.Header(), origin, method, r.getHeader("Access-Control-Request-Headers")) {
-		return model.Errorf(apierror.AccessForbidden,
-			"no CORS rule of the bucket allows the origin %.200q with the method %.16q and the requested headers",
-			origin, method)
-	}
-	return r.writeStatus(http.StatusOK)
+// isIrreversibleChangeForbidden is the part of a key's restrictions that only the index can decide.
+func (r *request) isIrreversibleChangeForbidden() bool {
+	return r.accessKey != nil && (r.accessKey.DeniesDestruction || r.accessKey.DeniesDeletes)
 }

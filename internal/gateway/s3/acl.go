@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/xml"
 	"net/http"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/s3/policy"
 	"photostore/internal/gateway/s3/xmldoc"
 )
 
@@ -30,6 +32,19 @@ func parseCannedACL(name string) (isPublic bool, err error) {
 		return false, apierror.Unsupported("the canned ACL %s", name)
 	}
 	return false, model.Errorf(model.CodeInvalidArgument, "%.64q is not a canned ACL", name)
+}
+
+func formatCannedACL(isPublic bool) string {
+	if isPublic {
+		return publicRead
+	}
+	return "private"
+}
+
+// describeNewACL returns the header on which the condition key s3:x-amz-acl depends. An ACL document counts as the
+// canned ACL that it equals.
+func (r *request) describeNewACL(isPublic bool) http.Header {
+	return http.Header{"X-Amz-Acl": {cmp.Or(r.getHeader("X-Amz-Acl"), formatCannedACL(isPublic))}}
 }
 
 // parseACLDocument accepts the grants that equal the canned ACL private or public-read.
@@ -69,10 +84,7 @@ func (h *Handler) readNewACL(r *request) (isPublic bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	r.loggedACL = "private"
-	if isPublic {
-		r.loggedACL = publicRead
-	}
+	r.loggedACL = formatCannedACL(isPublic)
 	if err := r.bucket.CheckACLsEnabled(); err != nil {
 		return false, err
 	}
@@ -117,6 +129,10 @@ func (h *Handler) putBucketACL(r *request) error {
 	if err != nil {
 		return err
 	}
+	access := policy.Access{Action: policy.PutBucketACL, Header: r.describeNewACL(isPublic)}
+	if err := r.requireAccess(access); err != nil {
+		return err
+	}
 	// Only a public bucket has an ACL document.
 	var document []byte
 	if isPublic {
@@ -137,22 +153,18 @@ func (h *Handler) putObjectACL(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := r.authorizeACLChange(isPublic); err != nil {
-		return err
-	}
 	return h.updateObject(r, indexcmd.UpdateObject{IsPublic: &isPublic}, http.StatusOK)
 }
 
-// authorizeACLChange applies to an existing object. Whoever publishes it can then read it.
-func (r *request) authorizeACLChange(isPublic bool) error {
-	if isPublic && !r.hasObjectRight(r.bucketName, r.key, model.RightRead) {
-		return model.Errorf(apierror.AccessDenied,
-			"the access key %s needs the right to read an existing object to make it public", r.accessKey.ID)
+func (h *Handler) updateObject(r *request, update indexcmd.UpdateObject, status int) error {
+	if err := h.authorizeUpdate(r, &update); err != nil {
+		return err
 	}
-	return nil
+	return h.commitUpdate(r, update, status)
 }
 
-func (h *Handler) updateObject(r *request, update indexcmd.UpdateObject, status int) error {
+// commitUpdate follows the authorization of update.
+func (h *Handler) commitUpdate(r *request, update indexcmd.UpdateObject, status int) error {
 	update.Target, update.Version = r.getTarget(), r.version
 	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{UpdateObject: &update})
 	if err != nil {

@@ -1,8 +1,6 @@
 package s3
 
 import (
-	"cmp"
-	"net"
 	"strconv"
 	"strings"
 
@@ -13,21 +11,19 @@ import (
 
 // attachSigning ranks a mutation with a verified signature among those of its client (invariant I6).
 //
-// The address separates hosts that share an access key, whose clocks may differ. Only a holder of that key can
-// forge it. A presigned URL may be used late and more than once, so it has no rank.
+// Each session is a client of its own. The address separates hosts that share credentials, whose clocks may differ.
+// A presigned URL may be used late and more than once, so it has no rank.
 func (r *request) attachSigning() {
 	if !r.isMutation() || r.signature.IsPresigned {
 		return
 	}
-	firstHop, _, _ := strings.Cut(r.getHeader("X-Forwarded-For"), ",")
-	peer, _, _ := net.SplitHostPort(r.RemoteAddr)
 	signing := metaclient.Signing{
-		Signer:   xxhash.Sum64String(r.accessKey.ID + " " + cmp.Or(strings.TrimSpace(firstHop), peer)),
+		Signer:   xxhash.Sum64String(r.signature.AccessKeyID + " " + r.handler.trustedProxies.identifyHost(r.Request)),
 		SignedAt: r.signature.GetSigningTime(),
 	}
 	invocationID := r.getHeader("Amz-Sdk-Invocation-Id")
 	if number := parseAttemptNumber(r.getHeader("Amz-Sdk-Request")); number != 0 && invocationID != "" {
-		signing.Call, signing.AttemptNumber = xxhash.Sum64String(r.accessKey.ID+" "+invocationID), number
+		signing.Call, signing.AttemptNumber = xxhash.Sum64String(r.signature.AccessKeyID+" "+invocationID), number
 	}
 	r.requester = metaclient.SignedRequester{Requester: r.requester, Signing: signing}
 }

@@ -19,7 +19,9 @@ type bucketSettings struct {
 	block       publicAccessBlock
 	ignoresACLs bool
 	// policy and isListable are the grants in effect: they omit what block and ignoresACLs suspend.
-	policy policy.Policy
+	policy *policy.Policy
+	// hasPublicPolicy describes the stored policy, whether or not it is suspended.
+	hasPublicPolicy bool
 	// isListable is the bucket ACL public-read, which as in S3 grants listing and not reading.
 	isListable bool
 	// getLifecycleDocument needs a stored document, which it decodes on its first call.
@@ -38,8 +40,9 @@ func parseSettings(bucket *model.Bucket) *bucketSettings {
 		return lifecycle.NormalizeFilters(documents[model.DocumentLifecycle])
 	})
 	_ = xml.Unmarshal(documents[model.DocumentPublicAccessBlock], &settings.block)
-	if !settings.block.RestrictPublicBuckets {
-		settings.policy, _ = policy.Parse(documents[model.DocumentPolicy], bucket.Name)
+	settings.policy, _ = policy.ParseBucketPolicy(documents[model.DocumentPolicy], bucket.Name)
+	if settings.hasPublicPolicy = settings.policy.IsPublic(); settings.block.RestrictPublicBuckets {
+		settings.policy = settings.policy.WithoutPublicGrants()
 	}
 	settings.isListable = documents[model.DocumentACL] != nil && !settings.ignoresACLs
 	return settings
@@ -48,11 +51,6 @@ func parseSettings(bucket *model.Bucket) *bucketSettings {
 // hasPublicACL reports whether the object's ACL is public and in effect.
 func (s *bucketSettings) hasPublicACL(object *model.Object) bool {
 	return object.Attributes.IsPublic && !s.ignoresACLs
-}
-
-// allowsEveryone reports whether the bucket's ACL or policy permits access.
-func (s *bucketSettings) allowsEveryone(access policy.Access) bool {
-	return (access.Action == policy.ListBucket && s.isListable) || s.policy.Allows(access)
 }
 
 // settingsCache needs no invalidation: an entry is valid while the index client returns the same

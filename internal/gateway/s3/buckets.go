@@ -63,7 +63,7 @@ func (h *Handler) listBuckets(r *request) error {
 	for _, bucket := range result.Buckets {
 		isInRange := bucket.Name > lastName && strings.HasPrefix(bucket.Name, prefix) &&
 			(requestedRegion == "" || requestedRegion == region)
-		if !isInRange || !r.hasBucketRight(bucket.Name, model.RightRead|model.RightWrite) {
+		if !isInRange || !r.isBucketVisible(bucket.Name) {
 			continue
 		}
 		if limit == 0 {
@@ -131,6 +131,12 @@ func (h *Handler) createBucket(r *request) error {
 	if err != nil {
 		return err
 	}
+	if err := h.applyLockHeader(r, bucket); err != nil {
+		return err
+	}
+	if err := r.authorizeNewBucket(bucket); err != nil {
+		return err
+	}
 	// Each repetition follows another request's DeleteBucket.
 	for err = errBucketDeleted; errors.Is(err, errBucketDeleted); {
 		err = h.commitCommand(r, indexcmd.Command{CreateBucket: bucket})
@@ -166,7 +172,8 @@ func (h *Handler) checkRepeatedCreation(r *request, requested *model.Bucket, loc
 		hasSameSettings = hasSameSettings && bytes.Equal(document, existing[kind])
 	}
 	hasSameRegion := location == "" || location == region
-	if !hasSameSettings || !hasSameRegion {
+	lacksLock := requested.Lock.IsEnabled && !resolution.Bucket.Lock.IsEnabled
+	if !hasSameSettings || !hasSameRegion || lacksLock {
 		return model.Errorf(apierror.BucketAlreadyOwnedByYou, "the bucket %q already exists", r.bucketName)
 	}
 	return nil
@@ -256,6 +263,14 @@ func (h *Handler) putLifecycle(r *request) error {
 	update.Lifecycle, update.Document, err = lifecycle.Parse(data, r.getHeader(transitionSizeHeader))
 	if err != nil {
 		return err
+	}
+	for _, rule := range update.Lifecycle {
+		if len(rule.Transitions) == 0 {
+			continue
+		}
+		if err := h.requireFormat5("a lifecycle transition"); err != nil {
+			return err
+		}
 	}
 	r.setHeader(transitionSizeHeader, lifecycle.GetTransitionSize(update.Document))
 	return h.updateBucket(r, update, http.StatusOK)

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"photostore/internal/base/crcmath"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/s3/apierror"
@@ -157,45 +158,17 @@ func combineChecksums(kind model.Checksum, parts []model.PartSummary) model.Chec
 		kind.Value = computeChecksum(kind.Algorithm, joined).Value
 		return kind
 	}
-	// crc(A+B) = crc(A) * x^(8*len(B)) + crc(B), in polynomials over GF(2) modulo the generator.
 	specification := describeChecksum(kind.Algorithm)
-	field := crcField{polynomial: specification.polynomial, one: 1 << (8*specification.size - 1)}
+	field := crcmath.Field{Polynomial: specification.polynomial, One: 1 << (8*specification.size - 1)}
 	var combined, shift uint64
 	var encoded [8]byte
 	for index, part := range parts {
 		if index == 0 || part.Size != parts[index-1].Size {
-			shift = field.raiseX(8 * part.Size)
+			shift = field.RaiseX(8 * part.Size)
 		}
 		copy(encoded[8-specification.size:], part.Checksum)
-		combined = field.multiply(combined, shift) ^ binary.BigEndian.Uint64(encoded[:])
+		combined = field.Multiply(combined, shift) ^ binary.BigEndian.Uint64(encoded[:])
 	}
 	kind.Value = binary.BigEndian.AppendUint64(nil, combined)[8-specification.size:]
 	return kind
-}
-
-// crcField is polynomial arithmetic in the reflected bit order: the highest bit, one, is x^0.
-type crcField struct {
-	polynomial, one uint64
-}
-
-func (f crcField) multiply(left, right uint64) (product uint64) {
-	for term := f.one; term != 0; term >>= 1 {
-		if left&term != 0 {
-			product ^= right
-		}
-		right = right>>1 ^ (right&1)*f.polynomial
-	}
-	return product
-}
-
-// raiseX returns x^exponent.
-func (f crcField) raiseX(exponent int64) uint64 {
-	result := f.one
-	for power := f.one >> 1; exponent > 0; exponent >>= 1 {
-		if exponent&1 != 0 {
-			result = f.multiply(result, power)
-		}
-		power = f.multiply(power, power)
-	}
-	return result
 }

@@ -229,6 +229,7 @@ func (h *Handler) linkParts(r *request, command *indexcmd.CompleteUpload, list *
 		return err
 	}
 	object.Key, object.Attributes, object.PartCount = r.key, page.Upload.Attributes, len(parts)
+	object.StorageClass = page.Upload.StorageClass
 	checksumKind := claims.getChecksumKind(&page.Upload)
 	if err := h.fillPartChecksums(r, parts, checksumKind.Algorithm); err != nil {
 		return err

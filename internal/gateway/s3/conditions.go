@@ -96,7 +96,7 @@ func parseIfMatch(text string) (string, error) {
 // parseWriteCondition returns the condition that the index evaluates at commit.
 func (r *request) parseWriteCondition() (indexcmd.Condition, error) {
 	condition, err := parseETagConditions(r.Header)
-	condition.IfReversible = r.accessKey.DeniesDestruction || r.accessKey.DeniesDeletes
+	condition.IfReversible = r.isIrreversibleChangeForbidden()
 	return condition, err
 }
 

@@ -30,6 +30,8 @@ const (
 	constraintChecksumAlgorithm
 	constraintChecksumType
 	constraintObjectSize
+	// constraintLock is a retention or a legal hold for a new version.
+	constraintLock
 	// constraintUnknown is applied by no operation.
 	constraintUnknown
 )
@@ -72,6 +74,8 @@ func classifyConstraint(canonicalName string) constraintSet {
 		return constraintChecksumType
 	case checksumHeaderPrefix + "Mode":
 		return 0
+	case lockModeHeader, retainUntilHeader, legalHoldHeader:
+		return constraintLock
 	case "X-Amz-Mp-Object-Size":
 		return constraintObjectSize
 	case "If", "Content-Range", "X-Update-Range", "Upload-Offset":

@@ -3,16 +3,20 @@ package s3
 import (
 	"cmp"
 	"net/url"
+	"slices"
 	"strings"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/objects"
-	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/s3/xmldoc"
 )
 
 const copySourceHeader = "X-Amz-Copy-Source"
+
+// maxRehashedSize is the largest source that a shared copy reads, for another checksum or for the entity tag of one
+// PUT. That takes about 30 ms. A longer read could be overtaken, and only a copy that writes can be backdated then.
+const maxRehashedSize = 16 << 20
 
 // copySource is the version from which a copy reads.
 type copySource struct {
@@ -135,7 +139,7 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 	isSelfCopy := source.bucket.ID == r.bucket.ID && source.object.Key == r.key
 	if isSelfCopy {
 		hasChange := replacesHeaders || replacesTags || algorithm != model.ChecksumNone || r.asksForEncryption() ||
-			r.getHeader("X-Amz-Storage-Class") != "" || r.getHeader("X-Amz-Acl") != ""
+			r.getHeader(storageClassHeader) != "" || r.getHeader("X-Amz-Acl") != ""
 		if source.isLatest && !hasChange {
 			return model.Errorf(model.CodeInvalidRequest,
 				"a copy of an object onto itself must replace its metadata, tags, ACL, checksum or encryption")
@@ -150,9 +154,12 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 	// A public object's tags are not public, so they reach another key only with the right to read.
 	if !replacesTags {
 		put.Attributes.Tags = nil
-		if isSelfCopy || r.hasObjectRight(source.bucket.Name, source.object.Key, model.RightRead) {
+		if isSelfCopy || r.mayReadTags(source.bucket, source.object, source.isLatest) {
 			put.Attributes.Tags = source.object.Attributes.Tags
 		}
+	}
+	if err := r.authorizeNewObject(r.Header, put.Attributes); err != nil {
+		return err
 	}
 	object, err := h.storeCopy(r, put, source, cmp.Or(algorithm, source.object.Checksum.Algorithm))
 	if isSelfCopy && model.CodeOf(err) == model.CodeNoSuchKey {
@@ -168,11 +175,7 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 
 // prepareSelfCopy authorizes a copy within one key as a change to an existing object, and makes it atomic.
 func (h *Handler) prepareSelfCopy(r *request, put *objects.PutRequest, source copySource, replacesTags bool) error {
-	if replacesTags && r.accessKey.DeniesDeletes {
-		return model.Errorf(apierror.AccessDenied,
-			"the access key %s may not delete, so it may not replace the tags of an existing object", r.accessKey.ID)
-	}
-	if err := r.authorizeACLChange(put.Attributes.IsPublic); err != nil {
+	if err := r.authorizeSelfCopy(source.object, put.Attributes, replacesTags); err != nil {
 		return err
 	}
 	put.Source = indexcmd.SelfCopy{Version: source.object.Version, KeepsTags: !replacesTags}
@@ -190,21 +193,36 @@ func (h *Handler) prepareSelfCopy(r *request, put *objects.PutRequest, source co
 	return nil
 }
 
-// storeCopy writes new blobs, unless the copy only replaces the attributes of its own source. Such a copy keeps the
-// entity tag, and has no limit on its size.
+// storeCopy shares the blobs of source if it can, and otherwise writes new ones.
 func (h *Handler) storeCopy(
 	r *request, put objects.PutRequest, source copySource, algorithm model.ChecksumAlgorithm,
 ) (object *model.Object, err error) {
+	state := h.index.GetState()
+	needsSealing := r.asksForEncryption() && (!source.object.IsSealed() ||
+		slices.ContainsFunc(source.object.Seals, func(seal model.Seal) bool { return seal.Key != state.SealingKey }))
 	isOntoSource := put.Condition.IfVersion != 0
 	replacesSource := isOntoSource && source.object.IsNullVersion && r.bucket.Versioning != model.VersioningEnabled
-	var reader *objects.Reader
-	if replacesSource && algorithm == source.object.Checksum.Algorithm && !r.asksForEncryption() {
-		if h.index.GetState().Format >= model.Format5 && !needsNewBlobs(source.object, put.Attributes) {
-			object, err := h.rewriteObject(r, put, source.object)
-			if err == nil || err.Error() != indexcmd.ErrVersioningChanged.Message {
-				return object, err
+	hasAlgorithm := algorithm == source.object.Checksum.Algorithm
+	mayRehash := source.object.Size <= maxRehashedSize
+	if (hasAlgorithm || mayRehash) && !needsSealing && state.Format >= model.Format5 &&
+		source.object.CanShareBlobs(put.StorageClass) {
+		content := source.object
+		if mayRehash && (!hasAlgorithm || (content.PartCount > 0 && !replacesSource)) {
+			if content, err = h.rehashSource(r, source, algorithm); err != nil {
+				return nil, err
 			}
 		}
+		// If the source has been removed meanwhile, its blobs stay readable for the grace period.
+		object, err := h.objects.ShareBlobs(r.Context(), put, source.bucket.ID, content)
+		if err == nil || err.Error() != indexcmd.ErrSourceNotShareable.Message {
+			return object, err
+		}
+	}
+	if err := h.checkQuota(r, source.object.Size); err != nil {
+		return nil, err
+	}
+	var reader *objects.Reader
+	if replacesSource && hasAlgorithm && !needsSealing {
 		put.Original, algorithm = source.object, model.ChecksumNone
 		reader, err = h.objects.OpenCopySource(r.Context(), source.object, 0, source.object.Size)
 	} else {
@@ -221,25 +239,19 @@ func (h *Handler) storeCopy(
 	return h.objects.Put(r.Context(), put)
 }
 
-// needsNewBlobs reports whether a copy onto source should erase attributes from the disks, where the last blob keeps
-// those of its upload. That is cheap for one blob. A larger object, whose bytes could outlast the client's timeout,
-// is written again only by a copy that changes nothing else.
-func needsNewBlobs(source *model.Object, attributes model.Attributes) bool {
-	losesAttribute, addsAttribute := !attributes.Includes(source.Attributes), !source.Attributes.Includes(attributes)
-	if source.Size > model.MaxContentSize {
-		return source.History.HasRemovedSealedTag() && !losesAttribute && !addsAttribute
+// rehashSource reads source, and returns its manifest with the digests that one PUT of its bytes would have.
+func (h *Handler) rehashSource(
+	r *request, source copySource, algorithm model.ChecksumAlgorithm,
+) (*model.Object, error) {
+	reader, err := h.openCopySource(r, source, byteRange{length: source.object.Size})
+	if err != nil {
+		return nil, err
 	}
-	return source.History.HasRemovedSealedTag() || losesAttribute || !addsAttribute
-}
-
-func (h *Handler) rewriteObject(r *request, put objects.PutRequest, source *model.Object) (*model.Object, error) {
-	rewrite := &indexcmd.RewriteObject{
-		Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition, Source: put.Source,
-	}
-	result, err := h.index.CommitFor(r.Context(), put.Requester, indexcmd.Command{RewriteObject: rewrite})
-	object := *source
-	object.Attributes, object.Version, object.ModifiedAt = put.Attributes, result.Version, result.ModifiedAt
-	return &object, err
+	defer reader.Close()
+	hashes, err := objects.HashContent(reader, algorithm)
+	content := *source.object
+	content.MD5, content.Checksum, content.PartCount, content.Parts = hashes.MD5, hashes.Checksum, 0, nil
+	return &content, err
 }
 
 func (h *Handler) copyPart(r *request, part objects.PartRequest, algorithm model.ChecksumAlgorithm) error {

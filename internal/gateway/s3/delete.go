@@ -10,6 +10,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/s3/policy"
 	"photostore/internal/gateway/s3/xmldoc"
 )
 
@@ -21,6 +22,7 @@ func (h *Handler) deleteObject(r *request) error {
 		return err
 	}
 	command := &indexcmd.DeleteObject{Target: r.getTarget(), Version: r.version, Condition: condition}
+	command.BypassesGovernance = h.mayBypassGovernance(r, r.key)
 	result, err := h.index.CommitFor(r.Context(), r.requester, indexcmd.Command{DeleteObject: command})
 	if err != nil {
 		return err
@@ -116,8 +118,9 @@ func (h *Handler) deleteObjects(r *request) error {
 	for index, entry := range list.Entries {
 		command, err := entry.buildCommand(r.getIDCodec(), r.bucket.ID)
 		if err == nil {
-			command.Condition.IfReversible = r.accessKey.DeniesDestruction
-			err = r.authorizeDelete(entry.Key, command.Version)
+			command.Condition.IfReversible = r.isIrreversibleChangeForbidden()
+			command.BypassesGovernance = h.mayBypassGovernance(r, entry.Key)
+			err = r.requireAction(policy.DeleteObject.ForVersion(command.Version), entry.Key)
 		}
 		logged := logSubject{key: entry.Key, version: *cmp.Or(entry.VersionID, new("")), err: err}
 		if err != nil {
@@ -187,7 +190,8 @@ func (e *deleteEntry) addResult(r *request, document *xmldoc.Builder, result ind
 func (e *deleteEntry) addError(document *xmldoc.Builder, err error) {
 	document.Open("Error")
 	e.addName(document)
-	document.AddText("Code", string(model.CodeOf(err)))
+	code, _ := apierror.Classify(err)
+	document.AddText("Code", string(code))
 	document.AddText("Message", err.Error())
 	document.Close("Error")
 }

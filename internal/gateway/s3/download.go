@@ -137,6 +137,7 @@ func (h *Handler) getObject(r *request) error {
 		}
 		defer reader.Close()
 	}
+	h.setLockHeaders(r)
 	r.writeObjectHeaders(selected, overrides)
 	if reader == nil {
 		return nil
@@ -163,11 +164,13 @@ func (r *request) writeObjectHeaders(selected selection, overrides []model.Pair)
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setCountHeader("Content-Length", selected.length)
 	r.setStoredHeaders(&object.Attributes)
+	r.setStorageClassHeader(object.StorageClass)
 	r.setEncryptionHeader(object.IsSealed())
 	for _, override := range overrides {
 		r.setHeader(override.Name, override.Value)
 	}
-	if tagCount := len(object.Attributes.Tags); tagCount > 0 && r.hasObjectRight(r.bucketName, r.key, model.RightRead) {
+	tagCount := len(object.Attributes.Tags)
+	if tagCount > 0 && r.mayReadTags(r.bucket, object, r.version == model.LatestVersion) {
 		r.setCountHeader("x-amz-tagging-count", int64(tagCount))
 	}
 	if r.version == model.LatestVersion {
@@ -211,7 +214,7 @@ func (h *Handler) getObjectAttributes(r *request) error {
 		case "ObjectSize":
 			document.AddInteger(name, object.Size)
 		case "StorageClass":
-			document.AddText(name, "STANDARD")
+			document.AddText(name, object.StorageClass.String())
 		case "Checksum":
 			if object.Checksum.Value != nil {
 				document.Open(name)

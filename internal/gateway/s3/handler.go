@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -29,7 +30,9 @@ import (
 	"photostore/internal/gateway/bodypool"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/requestlog"
+	"photostore/internal/gateway/s3/apierror"
 	"photostore/internal/gateway/sigv4"
+	"photostore/internal/gateway/webidentity"
 )
 
 // Index reads and changes metadata. *metaclient.Client implements it and documents the methods.
@@ -56,9 +59,12 @@ type Config struct {
 	Objects *objects.Store
 	// Domain lists host names, separated by commas. The host BUCKET.NAME addresses that bucket.
 	Domain string
+	// TrustedProxies has the networks whose X-Forwarded-For and X-Forwarded-Proto are trusted.
+	TrustedProxies []netip.Prefix
 	// RequestLog receives every mutation and, if LogsReads is set, every other request.
 	RequestLog *requestlog.Log
 	LogsReads  bool
+	Limiter    *admission.Limiter
 	// RecordRefusals is the admission.Config.RecordRefusals of listings and bulk deletes.
 	RecordRefusals func(queueName string, count int)
 	Logger         *slog.Logger
@@ -76,9 +82,15 @@ type Handler struct {
 	requestLog *requestlog.Log
 	logsReads  bool
 
+	limiter          *admission.Limiter
+	trustedProxies   proxyList
+	identities       webidentity.Verifier
+	identityPolicies policyCache
+
 	operations     operationTable
 	verifier       *sigv4.Verifier
 	settings       settingsCache
+	usage          usageCache
 	hostBuckets    hostBucketCache
 	documents      *bodypool.Pool
 	bodyCopyMemory *semaphore.Weighted
@@ -92,6 +104,8 @@ type Handler struct {
 func NewHandler(config Config) *Handler {
 	return &Handler{
 		domains:        parseDomainList(config.Domain),
+		limiter:        config.Limiter,
+		trustedProxies: config.TrustedProxies,
 		index:          observingIndex{config.Index},
 		objects:        config.Objects,
 		logger:         config.Logger,
@@ -114,7 +128,7 @@ func NewHandler(config Config) *Handler {
 // ServeRequest answers one request. Its changes are committed on behalf of requester (invariant I6).
 func (h *Handler) ServeRequest(writer http.ResponseWriter, httpRequest *http.Request, requester metaclient.Requester) {
 	r := requestPool.Get().(*request)
-	r.Request, r.writer, r.requester, r.index = httpRequest, writer, requester, h.index
+	r.Request, r.writer, r.requester, r.index, r.handler = httpRequest, writer, requester, h.index, h
 	r.requestID = formatRequestID(rand.Uint64())
 	r.setHeader("x-amz-request-id", r.requestID)
 	defer h.releaseRequest(r)
@@ -161,11 +175,14 @@ func (h *Handler) serveRequest(r *request) (err error) {
 		}
 		return h.servePreflight(r)
 	}
+	if r.isQueryAPICall() {
+		return h.serveSTS(r)
+	}
 	r.operation, err = h.operations.findOperation(r)
 	if err != nil {
 		return err
 	}
-	r.signature, err = sigv4.ParseRequestInto(&r.signatureStorage, r.Request)
+	r.signer, err = newSigner(sigv4.ParseRequestInto(&r.signatureStorage, r.Request))
 	if err != nil {
 		return err
 	}
@@ -199,17 +216,11 @@ func (h *Handler) authorizeAndServe(r *request) (err error) {
 	if err != nil {
 		return err
 	}
-	err = checkHeaders(r.Header)
+	err = cmp.Or(
+		checkHeaders(r.Header), r.checkConstraints(r.Header, r.getAppliedConstraints()),
+		h.checkEncryptionHeader(r.Method, r.Header))
 	if err != nil {
-		return err
-	}
-	err = r.checkConstraints(r.Header, r.getAppliedConstraints())
-	if err != nil {
-		return err
-	}
-	err = h.checkEncryptionHeader(r.Method, r.Header)
-	if err != nil {
-		return err
+		return cmp.Or(r.findDenial(), err)
 	}
 	if r.bucket == nil && r.bucketName != "" && !r.operation.createsBucket {
 		return newNoSuchBucketError(r.bucketName)
@@ -218,15 +229,15 @@ func (h *Handler) authorizeAndServe(r *request) (err error) {
 	if err != nil {
 		return err
 	}
+	if r.isMutation() {
+		r.bindAuthorization()
+	}
 	return r.operation.serve(h, r)
 }
 
 // resolveRequest looks up the records that the request names.
 func (h *Handler) resolveRequest(r *request) error {
-	var accessKeyID, key string
-	if r.signature != nil {
-		accessKeyID = r.signature.AccessKeyID
-	}
+	accessKeyID, key := r.getClaimedKeyID(), ""
 	if r.operation.readsObject {
 		key = r.key
 	}
@@ -249,7 +260,7 @@ func (h *Handler) applyResolution(r *request, resolution metaclient.Resolution) 
 		h.settings.getSettings(r.bucket).cors.SetHeaders(r.writer.Header(), r.getHeader("Origin"), method, "")
 	}
 	if r.signature != nil && r.accessKey == nil {
-		return newUnknownAccessKeyError(r.signature.AccessKeyID)
+		return newUnknownAccessKeyError(r.getClaimedKeyID())
 	}
 	return nil
 }
@@ -259,23 +270,43 @@ func (h *Handler) verifySignature(r *request) error {
 	if r.isVirtualHost {
 		hostBucket = r.bucketName
 	}
-	if err := h.verifier.Verify(r.Request, r.signature, r.accessKey.Secret, hostBucket, time.Now()); err != nil {
+	if err := h.verifyRequest(r, hostBucket); err != nil {
 		return err
 	}
 	r.attachSigning()
-	r.markAuthenticated()
-	return r.checkVersion2Coverage()
+	return cmp.Or(r.markAuthenticated(), r.checkVersion2Coverage())
 }
 
-// markAuthenticated follows the verification of a signature. The request then queues under its access key,
-// and the index refuses its commands once that key is revoked.
-func (r *request) markAuthenticated() {
+// markAuthenticated follows the verification of a signature. The request then queues under its access key, and counts
+// against that key's limits.
+func (r *request) markAuthenticated() (err error) {
 	admission.RecordName(r.Context(), r.accessKey.ID)
 	r.isAuthenticated = true
-	if r.isMutation() {
-		accessKey := indexcmd.AccessKeyRef{ID: r.accessKey.ID, CreatedAt: r.accessKey.CreatedAt}
-		r.requester = metaclient.AuthenticatedRequester{Requester: r.requester, AccessKey: accessKey}
+	if err := r.handler.limiter.ApplyLimits(r.Context(), r.accessKey); err != nil {
+		return err
 	}
+	r.caller, err = r.handler.describeCaller(r.accessKey, r.token)
+	return err
+}
+
+// bindAuthorization makes the index refuse the request's commands once its access key is revoked or a policy changes.
+func (r *request) bindAuthorization() {
+	authorized := metaclient.AuthorizedRequester{
+		Requester: r.requester, Authorization: r, PolicyVersion: model.SumPolicyVersions(r.accessKey, r.bucket),
+	}
+	if r.accessKey != nil {
+		authorized.AccessKey = indexcmd.AccessKeyRef{ID: r.accessKey.ID, CreatedAt: r.accessKey.CreatedAt}
+	}
+	r.requester = authorized
+}
+
+// requireFormat5 refuses a feature that a gateway of release 0.4.0 would ignore.
+func (h *Handler) requireFormat5(feature string) error {
+	if h.index.GetState().Format < model.Format5 {
+		return model.Errorf(apierror.NotImplemented,
+			"%s cannot be used until the upgrade to release 0.5.0 is complete; see `photostore upgrade`", feature)
+	}
+	return nil
 }
 
 func (h *Handler) commitCommand(r *request, command indexcmd.Command) error {

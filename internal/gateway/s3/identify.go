@@ -12,14 +12,14 @@ import (
 // lookup and without reading its body. The name is an access key ID only if the signature matches
 // that key's cached secret, so nobody can use up the share of another's key. It grants no access.
 func (h *Handler) IdentifyRequest(httpRequest *http.Request) string {
-	signature, err := sigv4.ParseRequest(httpRequest)
+	claim, err := newSigner(sigv4.ParseRequest(httpRequest))
 	if err != nil {
 		return admission.Unverified
 	}
-	if signature == nil {
+	if claim.signature == nil {
 		return admission.Anonymous
 	}
-	accessKey := h.index.GetCachedAccessKey(signature.AccessKeyID)
+	accessKey := h.index.GetCachedAccessKey(claim.getClaimedKeyID())
 	if accessKey == nil {
 		return admission.Unverified
 	}
@@ -29,7 +29,9 @@ func (h *Handler) IdentifyRequest(httpRequest *http.Request) string {
 		withoutBody.ContentLength = -1
 	}
 	hostBucket, _ := h.domains.findBucket(normalizeHost(httpRequest.Host))
-	if h.verifier.Verify(&withoutBody, signature, accessKey.Secret, hostBucket, time.Now()) != nil {
+	now := time.Now()
+	secret, err := claim.findSecret(accessKey, now)
+	if err != nil || h.verifier.Verify(&withoutBody, claim.signature, secret, hostBucket, now) != nil {
 		return admission.Unverified
 	}
 	return accessKey.ID

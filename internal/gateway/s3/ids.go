@@ -2,6 +2,7 @@ package s3
 
 import (
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/s3/policy"
 )
 
 // getIDCodec returns the codec of the version and upload IDs that clients see. The index's answers
@@ -73,7 +74,7 @@ func (h *Handler) authorizeVersionID(r *request, bucketName, key string, version
 	}
 	current, err := h.index.Resolve(r.Context(), r.getAccessKeyID(), bucketName, key, model.LatestVersion)
 	if err == nil && (current.Object == nil || current.Object.Version != version) {
-		return r.newAccessDeniedError(bucketName)
+		return r.newAccessDeniedError(bucketName, policy.GetObjectVersion, policy.NotGranted)
 	}
 	return err
 }

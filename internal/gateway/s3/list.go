@@ -78,7 +78,7 @@ func (l *listing) addObjectFields(document *xmldoc.Builder, object *indexquery.L
 		document.AddMarkupElement("ETag",
 			appendQuotedETag(make([]byte, 0, quotedETagSize), object.MD5, object.PartCount))
 		document.AddInteger("Size", object.Size)
-		document.AddMarkup("<StorageClass>STANDARD</StorageClass>")
+		document.AddText("StorageClass", object.StorageClass.String())
 	}
 	if includesOwner {
 		document.AddMarkup("<Owner>" + ownerMarkup + "</Owner>")
@@ -100,6 +100,9 @@ func (h *Handler) queryObjects(r *request, query indexquery.ListObjectsQuery) (*
 	for {
 		result, err := h.queryRows(r, indexquery.Query{ListObjects: &query}, query.Range.Limit)
 		if err == nil {
+			for index, class := range result.Objects.Classes {
+				result.Objects.Objects[index].StorageClass = class
+			}
 			err = metaclient.ForbidBackdating(r.Context(), h.index, r.requester, result.Objects.OvertakenUploads)
 		}
 		if model.CodeOf(err) != model.CodeNoSuchUpload {

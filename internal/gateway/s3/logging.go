@@ -92,8 +92,12 @@ func (h *Handler) logRequest(r *request, startedAt time.Time, err error) {
 		subjects = []logSubject{{key: r.key, version: version, effect: r.loggedEffect}}
 	}
 	var accessKeyID, copySource string
+	sessionName := r.loggedSession
 	if r.isAuthenticated {
 		accessKeyID = r.accessKey.ID
+		if r.token != nil {
+			sessionName = cmp.Or(r.token.Subject, r.token.SessionName)
+		}
 	}
 	if r.Method == http.MethodPut {
 		copySource = r.getHeader(copySourceHeader)
@@ -107,6 +111,7 @@ func (h *Handler) logRequest(r *request, startedAt time.Time, err error) {
 			}
 		}
 		addText("access_key", accessKeyID)
+		addText("session", sessionName)
 		addText("bucket", r.bucketName)
 		addText("key", subject.key)
 		addText("version", subject.version)
@@ -115,6 +120,7 @@ func (h *Handler) logRequest(r *request, startedAt time.Time, err error) {
 		}
 		addText("effect", subject.effect)
 		addText("acl", r.loggedACL)
+		addText("lock", r.loggedLock)
 		if copySource != "" {
 			fields = append(fields, slog.String("copy_source", copySource[:min(len(copySource), maxLoggedSourceSize)]))
 		}
@@ -126,7 +132,7 @@ func (h *Handler) logRequest(r *request, startedAt time.Time, err error) {
 			addText("error", string(code))
 			isRefused = status < http.StatusInternalServerError || status == http.StatusNotImplemented
 		}
-		if r.isAuthenticated && r.isMutation() && !isRefused {
+		if (r.isAuthenticated || r.requiredAccesses != nil) && r.isMutation() && !isRefused {
 			priority = requestlog.HighPriority
 		}
 		addText("client", r.RemoteAddr)

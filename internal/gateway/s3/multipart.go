@@ -55,6 +55,17 @@ func (h *Handler) createUpload(r *request) (err error) {
 	if err != nil {
 		return err
 	}
+	upload.StorageClass, err = h.parseStorageClass(r.Header)
+	if err != nil {
+		return err
+	}
+	upload.Lock, err = h.parseObjectLock(r, r.Header)
+	if err != nil {
+		return err
+	}
+	if err := r.authorizeNewObject(r.Header, upload.Attributes); err != nil {
+		return err
+	}
 	upload.Checksum, err = r.parseUploadChecksum()
 	if err != nil {
 		return err
@@ -149,6 +160,9 @@ func (h *Handler) uploadPart(r *request) (err error) {
 		return model.Errorf(model.CodeInvalidRequest, "the part has a %s checksum, but the upload was created with %s",
 			describeChecksum(sent).name, describeChecksum(algorithm).name)
 	}
+	if err := h.checkPartQuota(r, part.Number, part.Payload.Size); err != nil {
+		return err
+	}
 	stored, err := h.objects.PutPart(r.Context(), part)
 	if err != nil {
 		return err
@@ -199,7 +213,7 @@ func (h *Handler) listParts(r *request) error {
 func (r *request) addUploadFields(document *xmldoc.Builder, upload *model.Upload) {
 	document.AddText("UploadId", r.formatUploadID(upload.ID))
 	document.AddMarkup("<Initiator>" + ownerMarkup + "</Initiator><Owner>" + ownerMarkup + "</Owner>")
-	document.AddMarkup("<StorageClass>STANDARD</StorageClass>")
+	document.AddText("StorageClass", upload.StorageClass.String())
 	document.AddOptionalText("ChecksumAlgorithm", describeChecksum(upload.Checksum.Algorithm).name)
 	addChecksumType(document, upload.Checksum)
 }

@@ -37,7 +37,7 @@ func (h *Handler) resolveOptimistically(r *request) *metaclient.CachedResolution
 	if !h.bodyCopyMemory.TryAcquire(r.ContentLength) {
 		return nil
 	}
-	cached := h.index.ResolveFromCache(r.signature.AccessKeyID, r.bucketName)
+	cached := h.index.ResolveFromCache(r.getClaimedKeyID(), r.bucketName)
 	if cached == nil {
 		h.bodyCopyMemory.Release(r.ContentLength)
 	}

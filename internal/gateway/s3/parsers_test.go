@@ -133,7 +133,7 @@ func TestRoutingNeverFallsThrough(t *testing.T) {
 		{"GET", "/bkt/key?v=2&response-expires=0", "GetObject"},
 		{"GET", "/bkt/?prefix=a;b&list-type=2", "ListObjectsV2"},
 		{"GET", "/bkt//", "GetObject"},
-		{"PUT", "/bkt/key?retention", refused},
+		{"PUT", "/bkt/key?restore", refused},
 		{"PUT", "/bkt/key?futureSubresource", refused},
 		{"PUT", "/bkt/key?partNumber=1", refused},
 		{"PUT", "/bkt/key?versionId=null", refused},
@@ -143,9 +143,8 @@ func TestRoutingNeverFallsThrough(t *testing.T) {
 		{"DELETE", "/bkt/key?acl", refused},
 		{"DELETE", "/bkt?website", refused},
 		{"DELETE", "/bkt?versioning", refused},
-		{"GET", "/bkt?object-lock", refused},
+		{"GET", "/bkt?accelerate", refused},
 		{"POST", "/bkt/key?select&select-type=2", refused},
-		{"POST", "/", refused},
 		{"PATCH", "/bkt/key", string(model.CodeMethodNotAllowed)},
 	} {
 		r := &request{Request: httptest.NewRequest(example.method, example.target, nil)}

@@ -6,7 +6,6 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/apierror"
-	"photostore/internal/gateway/s3/policy"
 	"photostore/internal/gateway/s3/xmldoc"
 )
 
@@ -76,23 +75,5 @@ func (h *Handler) getOwnership(r *request) error {
 	document.Open("Rule")
 	document.AddText("ObjectOwnership", string(ownership))
 	document.Close("Rule")
-	return r.writeDocument(document)
-}
-
-func (h *Handler) putPolicy(r *request) error {
-	data, err := h.readDocument(r, policy.MaxSize)
-	if err != nil {
-		return err
-	}
-	if _, err := policy.Parse(data, r.bucketName); err != nil {
-		return err
-	}
-	return h.storeDocument(r, model.DocumentPolicy, data, http.StatusNoContent)
-}
-
-func (h *Handler) getPolicyStatus(r *request) error {
-	document := xmldoc.NewBuilder("PolicyStatus", 0)
-	isListable := h.settings.getSettings(r.bucket).isListable
-	document.AddBool("IsPublic", isListable || r.bucket.Documents[model.DocumentPolicy] != nil)
 	return r.writeDocument(document)
 }

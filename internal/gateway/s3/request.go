@@ -13,6 +13,7 @@ import (
 	"photostore/internal/gateway/bodypool"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/s3/apierror"
+	"photostore/internal/gateway/s3/policy"
 	"photostore/internal/gateway/sigv4"
 )
 
@@ -28,7 +29,8 @@ type request struct {
 	*http.Request
 	response
 
-	index Index
+	handler *Handler
+	index   Index
 	// idCodec is set on first use.
 	idCodec       *model.IDCodec
 	requester     metaclient.Requester
@@ -43,11 +45,16 @@ type request struct {
 	unlistedHost  string
 	configVersion configVersion
 
-	// signature and accessKey are nil for an anonymous request.
-	signature *sigv4.Signature
+	signer
+	// accessKey is nil for an anonymous request, and the parent key for a session.
 	accessKey *model.AccessKey
-	// isAuthenticated means that signature has been verified.
+	// isAuthenticated means that signature has been verified. caller is anonymous until then.
 	isAuthenticated bool
+	caller          policy.Caller
+	// client is set on first use.
+	client policy.Client
+	// requiredAccesses has what a mutation has been allowed so far.
+	requiredAccesses []policy.Access
 	// isCharged means that the request has been counted in a share; see chargeRequest.
 	isCharged bool
 	// bucket is not nil once an operation runs, except in ListBuckets and CreateBucket.
@@ -64,8 +71,13 @@ type request struct {
 	loggedDeletions []logSubject
 	// loggedEffect is the result of describeDeletion, and loggedACL the canned ACL that was set.
 	loggedEffect, loggedACL string
+	// loggedLock describes the lock that the request sets, and its bypass of one.
+	loggedLock string
+	// loggedSession names the session that the request has issued.
+	loggedSession string
 
-	// These spare signature and the reader of a download their allocations.
+	// These spare signature, requiredAccesses and the reader of a download their allocations.
+	accessStorage    [2]policy.Access
 	signatureStorage sigv4.Signature
 	readerStorage    objects.Reader
 }
@@ -169,10 +181,11 @@ func checkHeaders(header http.Header) error {
 		if !isAmazonHeader {
 			continue
 		}
-		if isUnsupportedFeature(feature, values[0]) {
-			return apierror.Unsupported("the header %.64q with this value", strings.ToLower(name))
+		if isUnsupportedFeature(feature) {
+			return apierror.Unsupported("the header %.64q", strings.ToLower(name))
 		}
-		if (feature == "Expected-Bucket-Owner" || feature == "Source-Expected-Bucket-Owner") && values[0] != ownerID {
+		namesOwner := feature == "Expected-Bucket-Owner" || feature == "Source-Expected-Bucket-Owner"
+		if namesOwner && values[0] != ownerID && values[0] != model.AccountID {
 			return model.Errorf(apierror.AccessDenied, "the bucket's owner is %q, not %.64q", ownerID, values[0])
 		}
 	}
@@ -183,14 +196,10 @@ var unsupportedFeaturePrefixes = []string{
 	"Server-Side-Encryption-", "Copy-Source-Server-Side", "Object-Lock-", "Grant-", "If-Match-", "Rename-",
 }
 
-func isUnsupportedFeature(feature, value string) bool {
+func isUnsupportedFeature(feature string) bool {
 	switch feature {
-	case "Date", "Content-Sha256":
+	case "Date", "Content-Sha256", "Object-Lock-Mode", "Object-Lock-Retain-Until-Date", "Object-Lock-Legal-Hold":
 		return false
-	case "Storage-Class":
-		return !strings.EqualFold(value, "STANDARD") && value != ""
-	case "Bucket-Object-Lock-Enabled":
-		return !strings.EqualFold(value, "false")
 	case "Website-Redirect-Location", "Write-Offset-Bytes", "Mfa":
 		return true
 	}
@@ -227,7 +236,7 @@ func escapeKey(key string) string {
 // getObjectURL returns the URL of the request's key, in the request's addressing style.
 func (r *request) getObjectURL() string {
 	location := "http://" + r.Host + "/"
-	if r.TLS != nil || isForwardedFromTLS(r.Header) {
+	if r.TLS != nil || (r.handler.trustedProxies.acceptsHints(r.Request) && isForwardedFromTLS(r.Header)) {
 		location = "https://" + r.Host + "/"
 	}
 	if !r.isVirtualHost {

@@ -62,18 +62,25 @@ func (r *response) setTimeHeader(name string, unixMilliseconds int64) {
 	r.setHeader(name, formatHTTPTime(time.UnixMilli(unixMilliseconds)))
 }
 
-// formatHTTPTime equals Format(http.TimeFormat) in UTC. It rearranges RFC 3339, the only layout for
-// which package time has a fast path.
+// formatHTTPTime is instant.UTC().Format(http.TimeFormat), without interpreting a layout.
 func formatHTTPTime(instant time.Time) string {
 	instant = instant.UTC()
-	var storage [len(time.RFC3339)]byte
-	text := instant.AppendFormat(storage[:0], time.RFC3339)
-	if len(text) != len("2006-01-02T15:04:05Z") {
+	year, month, day := instant.Date()
+	if year < 0 || year > 9999 {
 		return instant.Format(http.TimeFormat)
 	}
-	year, day, clock := text[:4], text[8:10], text[11:19]
-	return instant.Weekday().String()[:3] + ", " + string(day) + " " + instant.Month().String()[:3] + " " +
-		string(year) + " " + string(clock) + " GMT"
+	text := [len(http.TimeFormat)]byte([]byte(http.TimeFormat))
+	putDigits := func(offset, number int) { text[offset], text[offset+1] = byte('0'+number/10), byte('0'+number%10) }
+	hour, minute, second := instant.Clock()
+	copy(text[:3], instant.Weekday().String())
+	putDigits(5, day)
+	copy(text[8:11], month.String())
+	putDigits(12, year/100)
+	putDigits(14, year%100)
+	putDigits(17, hour)
+	putDigits(20, minute)
+	putDigits(23, second)
+	return string(text[:])
 }
 
 // setVersionHeader names a version, unless the bucket has never had versioning.

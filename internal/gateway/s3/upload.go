@@ -15,6 +15,7 @@ import (
 	"photostore/internal/gateway/httpserver"
 	"photostore/internal/gateway/objects"
 	"photostore/internal/gateway/s3/lifecycle"
+	"photostore/internal/gateway/s3/policy"
 	"photostore/internal/gateway/s3/postform"
 	"photostore/internal/gateway/s3/xmldoc"
 	"photostore/internal/gateway/sigv4"
@@ -27,14 +28,23 @@ func (h *Handler) putObject(r *request) (err error) {
 	if err != nil {
 		return err
 	}
+	put.StorageClass, err = h.parseStorageClass(r.Header)
+	if err != nil {
+		return err
+	}
+	put.Lock, err = h.parseObjectLock(r, r.Header)
+	if err != nil {
+		return err
+	}
 	put.Condition, err = r.parseWriteCondition()
 	if err != nil {
 		return err
 	}
 	if r.isCopy() {
+		put.EventType = model.EventCopy
 		return h.copyObject(r, put)
 	}
-	if err := checkFullObjectType(r.Header); err != nil {
+	if err := cmp.Or(r.authorizeNewObject(r.Header, put.Attributes), checkFullObjectType(r.Header)); err != nil {
 		return err
 	}
 	put.Payload, err = r.openObjectPayload()
@@ -50,6 +60,9 @@ func (h *Handler) putObject(r *request) (err error) {
 
 // storeObject commits an upload and describes the new version in the response headers.
 func (h *Handler) storeObject(r *request, put objects.PutRequest) (*model.Object, error) {
+	if err := h.checkQuota(r, put.Payload.Size); err != nil {
+		return nil, err
+	}
 	object, err := h.objects.Put(r.Context(), put)
 	if err != nil {
 		return nil, err
@@ -109,6 +122,7 @@ func (h *Handler) postObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	put.EventType = model.EventPost
 	object, err := h.storeObject(r, put)
 	if err != nil {
 		return err
@@ -139,28 +153,43 @@ func (b *meteredFormBody) Read(data []byte) (int, error) {
 	return count, err
 }
 
+// authorizeForm accepts a form without a signature only if the bucket's policy lets everyone upload.
 func (h *Handler) authorizeForm(r *request, form *postform.Form) (err error) {
-	r.signature, err = sigv4.ParseForm(form.Fields)
+	r.signer, err = newSigner(sigv4.ParseForm(form.Fields))
 	if err != nil {
 		return err
 	}
-	if r.signature == nil {
-		return r.newAccessDeniedError(r.bucketName)
+	if r.signature != nil {
+		if err := h.authenticateForm(r, form.Fields["policy"]); err != nil {
+			return err
+		}
 	}
+	access := policy.Access{Action: policy.PutObject, Key: r.key, Unknown: policy.NewHeaders | policy.NewTags}
+	if err := r.requireAccess(access); err != nil || r.signature == nil {
+		return err
+	}
+	return form.CheckPolicy(r.bucketName, time.Now())
+}
+
+func (h *Handler) authenticateForm(r *request, signedPolicy string) error {
 	if err := h.resolveRequest(r); err != nil {
 		return err
 	}
-	if err := h.verifier.VerifyPolicy(r.signature, r.accessKey.Secret, form.Fields["policy"]); err != nil {
+	secret, err := r.findSecret(r.accessKey, time.Now())
+	if err != nil {
 		return err
 	}
-	r.markAuthenticated()
+	if err := h.verifier.VerifyPolicy(r.signature, secret, signedPolicy); err != nil {
+		return err
+	}
+	if err := r.markAuthenticated(); err != nil {
+		return err
+	}
 	if r.bucket == nil {
 		return newNoSuchBucketError(r.bucketName)
 	}
-	if !r.hasObjectRight(r.bucketName, r.key, model.RightWrite) {
-		return r.newAccessDeniedError(r.bucketName)
-	}
-	return form.CheckPolicy(r.bucketName, time.Now())
+	r.bindAuthorization()
+	return nil
 }
 
 func (h *Handler) convertForm(r *request, form *postform.Form) (put objects.PutRequest, err error) {
@@ -176,7 +205,8 @@ func (h *Handler) convertForm(r *request, form *postform.Form) (put objects.PutR
 		}
 		header.Set(name, strings.Trim(value, " \t")) // HTTP drops this whitespace from a header.
 	}
-	err = cmp.Or(checkHeaders(header), r.checkConstraints(header, uploadConstraints), checkFullObjectType(header))
+	err = cmp.Or(checkHeaders(header),
+		r.checkConstraints(header, uploadConstraints|constraintLock), checkFullObjectType(header))
 	if err != nil {
 		return put, err
 	}
@@ -190,11 +220,22 @@ func (h *Handler) convertForm(r *request, form *postform.Form) (put objects.PutR
 	if err != nil {
 		return put, err
 	}
+	put.StorageClass, err = h.parseStorageClass(header)
+	if err != nil {
+		return put, err
+	}
+	put.Lock, err = h.parseObjectLock(r, header)
+	if err != nil {
+		return put, err
+	}
 	if document, hasTags := form.Fields["tagging"]; hasTags {
 		put.Attributes.Tags, err = parseTagDocument([]byte(document), maxObjectTagCount)
 		if err != nil {
 			return put, err
 		}
+	}
+	if err := r.authorizeNewObject(header, put.Attributes); err != nil {
+		return put, err
 	}
 	expected, err := parseExpectedDigests(header)
 	put.Payload = expected.buildPayload(form, -1, maxPayloadSize)

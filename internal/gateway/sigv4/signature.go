@@ -6,6 +6,9 @@
 package sigv4
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"net/http"
 	"strconv"
 	"strings"
@@ -37,10 +40,13 @@ const (
 	algorithmV4     = "AWS4-HMAC-SHA256"
 	algorithmV4A    = "AWS4-ECDSA-P256-SHA256"
 	timestampLayout = "20060102T150405Z"
-	scopeSuffix     = "/s3/aws4_request"
+	s3ScopeSuffix   = "/s3/aws4_request"
+	stsScopeSuffix  = "/sts/aws4_request"
 	dateLength      = len("20060102")
 	// maxScopeLength bounds the keys of the signing key cache.
 	maxScopeLength = 128
+
+	sessionTokenHeader = "X-Amz-Security-Token"
 
 	maxClockSkew       = 15 * time.Minute
 	maxPresignLifetime = 7 * 24 * time.Hour
@@ -50,6 +56,8 @@ const (
 // Verifier.Verify or Verifier.VerifyPolicy has accepted it.
 type Signature struct {
 	AccessKeyID string
+	// SessionToken is x-amz-security-token, or empty.
+	SessionToken string
 	// IsPresigned means that the signature is in the query string. It then covers every x-amz-*
 	// query parameter.
 	IsPresigned bool
@@ -66,6 +74,8 @@ type Signature struct {
 	signedHeaders string
 	// key is set by a successful verification. It verifies the chunks of the body.
 	key *signingKey
+	// isForSTS means that the scope must name that service instead of s3.
+	isForSTS bool
 }
 
 // GetSigningTime returns the date that the signature covers, on the signer's clock.
@@ -79,6 +89,26 @@ func ParseRequest(request *http.Request) (*Signature, error) {
 
 // ParseRequestInto is ParseRequest without an allocation: it returns signature or nil.
 func ParseRequestInto(signature *Signature, request *http.Request) (*Signature, error) {
+	return parseRequest(signature, request, false)
+}
+
+// ParseSTSRequest is ParseRequest for a call of STS, whose parameters are in body. It accepts only a signature that
+// covers them, since the holder of any other could turn it into a request for credentials.
+func ParseSTSRequest(request *http.Request, body []byte) (*Signature, error) {
+	signature, err := parseRequest(new(Signature), request, true)
+	if signature == nil {
+		return nil, err
+	}
+	payloadHash, digest := getHeader(request.Header, contentSHA256Header), sha256.Sum256(body)
+	coversBody := payloadHash == "" || payloadHash == hex.EncodeToString(digest[:])
+	if signature.IsVersion2 || signature.IsPresigned || !coversBody {
+		return nil, model.Errorf(CodeAccessDenied,
+			"STS needs a Version 4 signature in the Authorization header that covers the body.")
+	}
+	return signature, nil
+}
+
+func parseRequest(signature *Signature, request *http.Request, isForSTS bool) (*Signature, error) {
 	query, err := ParseQuery(request.URL.RawQuery)
 	if err != nil {
 		return nil, err
@@ -91,7 +121,9 @@ func ParseRequestInto(signature *Signature, request *http.Request) (*Signature, 
 		return nil, nil
 	}
 
-	*signature = Signature{query: query, IsPresigned: !hasHeader}
+	*signature = Signature{query: query, IsPresigned: !hasHeader, isForSTS: isForSTS}
+	signature.SessionToken = cmp.Or(
+		getHeader(request.Header, sessionTokenHeader), query.getValueFold(sessionTokenHeader))
 	switch {
 	case hasHeader && (hasQueryV4 || hasQueryV2), hasQueryV4 && hasQueryV2:
 		err = model.Errorf(model.CodeInvalidArgument,
@@ -112,6 +144,14 @@ func ParseRequestInto(signature *Signature, request *http.Request) (*Signature, 
 // ParseForm returns the signature in the fields of a POST form, whose names are in lower case, or
 // nil if the form is anonymous.
 func ParseForm(fields map[string]string) (*Signature, error) {
+	signature, err := parseFormSignature(fields)
+	if signature != nil {
+		signature.SessionToken = fields["x-amz-security-token"]
+	}
+	return signature, err
+}
+
+func parseFormSignature(fields map[string]string) (*Signature, error) {
 	switch {
 	case fields["x-amz-signature"] != "" || fields["x-amz-credential"] != "":
 		if err := checkAlgorithm(fields["x-amz-algorithm"], model.CodeInvalidArgument); err != nil {
@@ -236,6 +276,10 @@ func (s *Signature) parsePresignedV4() error {
 
 // parseCredential accepts any region. s.timestamp must be set.
 func (s *Signature) parseCredential(credential string, code model.Code) error {
+	scopeSuffix := s3ScopeSuffix
+	if s.isForSTS {
+		scopeSuffix = stsScopeSuffix
+	}
 	s.AccessKeyID, s.scope, _ = strings.Cut(credential, "/")
 	if s.AccessKeyID == "" || len(s.scope) > maxScopeLength || strings.Count(s.scope, "/") != 3 ||
 		strings.IndexByte(s.scope, '/') != dateLength || !strings.HasSuffix(s.scope, scopeSuffix) {

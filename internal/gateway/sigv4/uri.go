@@ -74,16 +74,21 @@ func (q Query) hasParameter(name string) bool {
 	return isPresent
 }
 
+// isUnreserved is a table, because comparisons with ranges are mispredicted for the random digits of a key.
+var isUnreserved = func() (table [256]bool) {
+	for _, char := range "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_.~" {
+		table[char] = true
+	}
+	return table
+}()
+
 // EscapeURI percent-encodes every byte but the unreserved characters and, if keepsSlash is set, the slash.
 func EscapeURI(text string, keepsSlash bool) string {
 	const hexDigits = "0123456789ABCDEF"
 	escaped := make([]byte, 0, 128)
 	copiedLength := 0
 	for index := range len(text) {
-		switch char := text[index]; {
-		case 'a' <= char && char <= 'z', 'A' <= char && char <= 'Z', '0' <= char && char <= '9':
-		case char == '-', char == '_', char == '.', char == '~', char == '/' && keepsSlash:
-		default:
+		if char := text[index]; !isUnreserved[char] && (char != '/' || !keepsSlash) {
 			escaped = append(append(escaped, text[copiedLength:index]...), '%', hexDigits[char>>4], hexDigits[char&15])
 			copiedLength = index + 1
 		}

@@ -2,12 +2,15 @@ package archive
 
 import (
 	"context"
+	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/meta/consensus/checkpoint"
+	"photostore/internal/meta/consensus/replica"
 	"photostore/internal/meta/index"
 )
 
@@ -37,4 +40,24 @@ func (w BackupWriter) WriteBackup(
 		}
 	}
 	return receiver.WriteBackup(ctx, addresses, directory, mustBeCurrent)
+}
+
+// UseCurrentIndex downloads a current checkpoint into config.Directory, passes its index to use, and removes that
+// directory. PublicKey must be nil.
+func (w BackupWriter) UseCurrentIndex(
+	ctx context.Context, addresses []string, config index.Config, use func(*index.Index) error,
+) error {
+	return index.UseTemporary(config, func(copied *index.Index) error {
+		directory := filepath.Join(config.Directory, "download")
+		backup, err := w.WriteBackup(ctx, addresses, directory, true)
+		if err != nil {
+			return err
+		}
+		position := model.AppliedPosition{Index: backup.Index, Record: backup.Record}
+		files := checkpoint.GetFilesDirectory(vfs.Default, directory)
+		if _, err := replica.InstallWithTail(copied, vfs.Default, files, position); err != nil {
+			return err
+		}
+		return use(copied)
+	})
 }

@@ -1,9 +1,3 @@
-// Package archive keeps checkpoints of the index and the committed log between them in a directory, and
-// rebuilds the index from that directory.
-//
-// An archive is a series of chains. A chain is a gapless run of one Raft group's log, with the checkpoints
-// that lie in it. A new chain begins when the index was restored, or when the follower has fallen behind
-// the members' logs. docs/formats.md describes the files.
 package archive
 
 import (

@@ -4,6 +4,8 @@ package commit
 // the leader therefore sends fewer frames, and to fewer nodes. journal/write-slots.md has the measurements.
 //
 //   - A frame waits gatherDelay, because the writes of one slot propose their commits at about the same time.
+//   - While uploads arrive, deletes and the leader's own entries wait up to sharedFrameDelay for the frame of the next
+//     slot. A frame of their own would take the disks' time, and delay that one.
 //   - It goes to no spare node. A node whose queue is long refuses it at once instead, and the next one is asked.
 
 import (
@@ -14,10 +16,21 @@ import (
 	"photostore/internal/cluster/wire"
 )
 
-const gatherDelay = 10 * time.Millisecond
+const (
+	gatherDelay = 10 * time.Millisecond
+	// sharedFrameDelay is a slot of the gateways, plus the variation of its commits' duration.
+	sharedFrameDelay = 125 * time.Millisecond
+)
 
 // queueTimeLimits[i] is the wire.AppendFrameRequest.MaxQueueTime for a node that has refused the frame i times.
-var queueTimeLimits = [...]time.Duration{5 * time.Millisecond, 15 * time.Millisecond}
+var queueTimeLimits = [...]time.Duration{
+	5 * time.Millisecond, 10 * time.Millisecond, 20 * time.Millisecond, 35 * time.Millisecond,
+}
+
+// expectsUpload reports whether the next slot will probably need a frame on busy disks.
+func (w *frameWriter) expectsUpload(now time.Time) bool {
+	return w.hasBusyDisks && now.Sub(w.uploadSeenAt) < 2*sharedFrameDelay
+}
 
 // isGathering reports whether the frame that could start now waits for further entries.
 func (w *frameWriter) isGathering(c *Core) bool {

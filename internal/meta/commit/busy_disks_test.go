@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/wire"
 )
 
 // startGroupOnBusyDisks gives the log nodes the queue times, and forgets their frames.
@@ -36,6 +38,38 @@ func TestFrameGoesToTheShortestQueuesOfBusyDisks(t *testing.T) {
 	w.run(TickInterval, g)
 	require.NoError(t, *outcome)
 	require.Equal(t, []int{0, 1, 1, 0, 0, 1}, w.countFrames())
+}
+
+func TestDeleteWaitsForTheFrameOfAnExpectedUpload(t *testing.T) {
+	w, g := startGroupOnBusyDisks(t, 0, 0, 0)
+	sendDelete := func() *error {
+		return g.getLeader().sendCommit(&wire.CommitRequest{Batch: []byte("deleted"), HasOnlyDeletes: true})
+	}
+	shared := sendDelete()
+	w.run(3*TickInterval, g)
+	require.Error(t, *shared)
+	upload := g.getLeader().commit("uploaded")
+	w.run(TickInterval, g)
+	require.NoError(t, *shared)
+	w.run(TickInterval, g) // The storage of this test may return the entries one at a time.
+	require.NoError(t, *upload)
+
+	alone := sendDelete()
+	w.run(sharedFrameDelay+TickInterval, g)
+	require.NoError(t, *alone, "the upload has not come")
+
+	w.run(sharedFrameDelay, g)
+	withoutUploads := sendDelete()
+	w.run(TickInterval, g)
+	require.NoError(t, *withoutUploads)
+}
+
+func TestDeleteOnIdleDisksDoesNotWait(t *testing.T) {
+	w, g := startServingGroup(t, 3)
+	w.requireCommit(g, "uploaded")
+	outcome := g.getLeader().sendCommit(&wire.CommitRequest{Batch: []byte("deleted"), HasOnlyDeletes: true})
+	w.run(0, g)
+	require.NoError(t, *outcome)
 }
 
 func TestLongQueuesOnAllDisksRefuseNoCommit(t *testing.T) {

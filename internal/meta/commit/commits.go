@@ -37,7 +37,11 @@ func (c *Core) Commit(request *wire.CommitRequest, respond func(*wire.CommitResp
 	}
 	var clock arrivals.Clock
 	response := &wire.CommitResponse{}
+	proposedAt, appliedAt := c.config.ReadClock(), time.Time{}
 	finish := func(err error) {
+		if c.config.RecordCommit != nil {
+			c.config.RecordCommit(appliedAt.Sub(proposedAt), c.config.ReadClock().Sub(appliedAt))
+		}
 		if err != nil && !request.AcceptsPending {
 			respond(nil, model.Errorf(model.CodeOutcomeUnknown, "%v", err))
 			return
@@ -52,7 +56,7 @@ func (c *Core) Commit(request *wire.CommitRequest, respond func(*wire.CommitResp
 		batch, response.SupersededPositions = c.arrivals.RefuseSuperseded(batch, request.Timing)
 		return batch
 	}, func(result []byte, index model.LogIndex, err error) {
-		response.Result = result
+		response.Result, appliedAt = result, c.config.ReadClock()
 		switch {
 		case err != nil:
 			respond(nil, err)
@@ -62,7 +66,8 @@ func (c *Core) Commit(request *wire.CommitRequest, respond func(*wire.CommitResp
 		case request.AcceptsPending:
 			c.addWaiter(waiter{index: index, isCommit: true, done: finish}, pendingTimeout)
 		default:
-			c.addWaiter(waiter{index: index, isCommit: true, done: finish}, WaitTimeout)
+			c.addWaiter(waiter{index: index, isCommit: true, isDelete: request.HasOnlyDeletes, done: finish},
+				WaitTimeout)
 		}
 	})
 }

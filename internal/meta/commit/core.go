@@ -67,6 +67,8 @@ type Config struct {
 	ReadClock func() time.Time
 	// ScheduleTick, unless nil, causes a further call of Tick after delay. It does not block.
 	ScheduleTick func(delay time.Duration)
+	// RecordCommit, unless nil, gets the times of a batch until it was applied, and from then until it was stored.
+	RecordCommit func(applyTime, storeTime time.Duration)
 	Random       *rand.Rand
 	Logger       *slog.Logger
 	// StampBatch returns what to propose in term for the batch of a wire.CommitRequest, or the reason for a refusal.

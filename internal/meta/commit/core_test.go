@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -33,17 +34,20 @@ func (w *world) setTailsDown(isDown bool, indexes ...int) {
 	}
 }
 
+func (w *world) countPendingAppends() (count int) {
+	for _, call := range w.calls {
+		if _, isAppend := call.Request.(*wire.AppendFrameRequest); isAppend {
+			count++
+		}
+	}
+	return count
+}
+
 func TestFrameGoesToAQuorumAndOneSpareNode(t *testing.T) {
 	for nodeCount, expectedCount := range map[int]int{1: 1, 3: 3, 6: 4, 12: 4} {
 		w, g := startServingGroup(t, nodeCount)
 		g.getLeader().commit("second")
-		appendCount := 0
-		for _, call := range w.calls {
-			if _, isAppend := call.Request.(*wire.AppendFrameRequest); isAppend {
-				appendCount++
-			}
-		}
-		require.Equal(t, expectedCount, appendCount, "%d nodes", nodeCount)
+		require.Equal(t, expectedCount, w.countPendingAppends(), "%d nodes", nodeCount)
 	}
 }
 
@@ -61,6 +65,18 @@ func TestFrozenDomainDelaysOnlyTheFirstCommits(t *testing.T) {
 	for range 20 {
 		w.requireCommit(g, "prompt")
 	}
+}
+
+func TestFrameForSlowNodesIsHedgedAtTheNextTick(t *testing.T) {
+	w, g := startServingGroup(t, 12)
+	for _, tail := range w.tails {
+		tail.isFrozen = true
+	}
+	g.getLeader().commit("delayed")
+	w.run(0, g)
+	firstCount := w.countPendingAppends()
+	w.run(TickInterval, g)
+	require.Equal(t, firstCount+1, w.countPendingAppends())
 }
 
 func TestCommitsAreRefusedAndReadsContinueWithoutAWriteQuorum(t *testing.T) {
@@ -85,6 +101,20 @@ func TestCommitsAreRefusedAndReadsContinueWithoutAWriteQuorum(t *testing.T) {
 	w.run(2*retryDelay, g)
 	require.NoError(t, *g.members[0].lookUp("unstored"))
 	w.requireCommit(g, "last")
+}
+
+func TestLateLogWithholdsAHeartbeatReplyInsteadOfRefusingIt(t *testing.T) {
+	w, g := startServingGroup(t, 5)
+	leader := g.getLeader()
+	for _, tail := range w.tails {
+		tail.isFrozen = true
+	}
+	leader.appendEntry("", nil)
+	reply, outcome := &wire.HeartbeatReply{Interval: time.Second, MaxNodeID: 1}, errors.New("no answer")
+	leader.core.FinishHeartbeat(&wire.HeartbeatRequest{AssignmentEpoch: 1}, reply, func(err error) { outcome = err })
+	w.run(2*placementTimeout, g)
+	require.NoError(t, outcome)
+	require.Equal(t, &wire.HeartbeatReply{State: reply.State, Interval: time.Second, IsWithheld: true}, reply)
 }
 
 func TestFailoverKeepsTheEpochUnlessAVoterHasRestarted(t *testing.T) {
@@ -136,6 +166,22 @@ func TestGroupOutlivesAnAbandonedRestoreButNotAFinishedOne(t *testing.T) {
 	for _, outcome := range reads {
 		require.Error(t, *outcome)
 	}
+}
+
+func TestRolledBackGroupWithoutASealQuorumDoesNotAdviseAConfirmation(t *testing.T) {
+	w, g := startServingGroup(t, 3)
+	oldLog := g.log
+	w.requireCommit(g, "second")
+	w.setTailsDown(true, 1, 2)
+	stale := w.startGroup(oldLog)
+	w.run(time.Second, stale)
+	refusal := *stale.getLeader().lookUp("second")
+	require.ErrorContains(t, refusal, "photostore restore")
+	require.NotContains(t, refusal.Error(), "confirm")
+
+	w.setTailsDown(false, 1)
+	w.run(time.Second, stale)
+	require.True(t, stale.getLeader().status.IsFenced)
 }
 
 // Two of the three nodes answer, but one of them has returned to a snapshot, and the newest frame is on the third.

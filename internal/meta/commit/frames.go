@@ -37,6 +37,8 @@ type frameWriter struct {
 	// hasBusyDisks is from the last answer to a frame. gatherUntil is zero unless the next frame is due.
 	hasBusyDisks bool
 	gatherUntil  time.Time
+	// uploadSeenAt is when a commit other than a delete last waited for the start of a frame.
+	uploadSeenAt time.Time
 	// acknowledged holds the end of the newest frame that each node has synced for this writer.
 	acknowledged map[recoverylog.TailID]uint64
 }
@@ -54,19 +56,33 @@ func (w *frameWriter) getReceivers(logNodes *indexcmd.LogNodes, index uint64) re
 	return w.listRemainingSets(logNodes, index)[0].Nodes
 }
 
+// isFrameDue is false while the unstored entries may wait for the frame of the next upload.
+func (w *frameWriter) isFrameDue(c *Core) bool {
+	now, delay := c.config.ReadClock(), idleFrameDelay
+	expectsUpload := w.expectsUpload(now)
+	if expectsUpload {
+		delay = sharedFrameDelay
+	}
+	isAwaited := func(waiting waiter) bool { return uint64(waiting.index) > w.stored.Index }
+	isUpload := func(waiting waiter) bool { return isAwaited(waiting) && waiting.isCommit && !waiting.isDelete }
+	if slices.ContainsFunc(c.waiters, isUpload) {
+		w.uploadSeenAt = now
+		return true
+	}
+	if w.needsFrame || (!expectsUpload && slices.ContainsFunc(c.waiters, isAwaited)) {
+		return true
+	}
+	w.dueAt = cmp.Or(w.dueAt, now.Add(delay))
+	return !now.Before(w.dueAt)
+}
+
 // startFrame sends the applied entries after the last frame, unless one is in flight.
 func (l *leadership) startFrame() {
 	c, w := l.core, l.writer
 	if w == nil || l.sender.current != nil || (w.cursor.Index >= uint64(c.status.Witness.Index) && !w.needsFrame) {
 		return
 	}
-	isAwaited := func(waiting waiter) bool { return uint64(waiting.index) > w.stored.Index }
-	if now := c.config.ReadClock(); !w.needsFrame && !slices.ContainsFunc(c.waiters, isAwaited) {
-		if w.dueAt = cmp.Or(w.dueAt, now.Add(idleFrameDelay)); now.Before(w.dueAt) {
-			return
-		}
-	}
-	if w.isGathering(c) {
+	if !w.isFrameDue(c) || w.isGathering(c) {
 		return
 	}
 	w.dueAt, w.gatherUntil = time.Time{}, time.Time{}

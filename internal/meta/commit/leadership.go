@@ -176,7 +176,7 @@ func (c *Core) newSearch(logNodes *indexcmd.LogNodes) *Search {
 	config := SearchConfig{
 		Cluster: state.Cluster, Network: c.startCall, ReadClock: c.config.ReadClock, Random: c.config.Random,
 		ListAddresses: c.listDataAddresses, ListKeys: c.config.Index.ListDataKeys, IsLost: c.isLost,
-		KnownEpoch: logNodes.FirstEpoch,
+		KnownEpoch: logNodes.FirstEpoch, AbandonedAt: logNodes.AbandonedAt,
 		ListLaterSets: func(end *recoverylog.FrameHeader) (sets []recoverylog.NodeSet) {
 			for _, change := range changes {
 				if uint64(change.Index) > end.Last.Index {
@@ -209,20 +209,25 @@ func (c *Core) findEntry(index model.LogIndex) model.EntryID {
 	return c.status.Witness.GetEntryID()
 }
 
+// holdsFrame reports whether the log holds the last entry of frame. That is true for nil.
+func (c *Core) holdsFrame(frame *recoverylog.FrameHeader) bool {
+	return frame == nil ||
+		(frame.Lineage == c.config.Index.GetState().Lineage && c.holdsEntry(frame.Last, c.status.Witness.Index))
+}
+
 // checkEnd reports whether the log holds end, which may be nil, and otherwise fences this member. It first makes sure
 // that it still leads, because the frame could be that of its successor.
 func (l *leadership) checkEnd(end *recoverylog.FrameHeader) bool {
 	c := l.core
 	isSuperseded := end != nil && end.Lineage != c.config.Index.GetState().Lineage
-	isHeld := func() bool { return end == nil || (!isSuperseded && c.holdsEntry(end.Last, c.status.Witness.Index)) }
-	if isHeld() || l.isCheckingEnd {
-		return isHeld()
+	if isHeld := c.holdsFrame(end); isHeld || l.isCheckingEnd {
+		return isHeld
 	}
 	l.isCheckingEnd = true
 	c.runAfterUnlock(func() {
 		c.config.Member.Read(func(err error) {
 			c.runLocked(func() {
-				if l.isCheckingEnd = false; err == nil && c.leadership == l && !isHeld() {
+				if l.isCheckingEnd = false; err == nil && c.leadership == l && !c.holdsFrame(end) {
 					fence := model.Fence{MissingEntry: end.Last, IsFork: true, IsSuperseded: isSuperseded}
 					c.runAfterUnlock(func() { c.config.Member.Fence(fence) })
 				}
@@ -290,6 +295,9 @@ func (l *leadership) assessProblems() (problem, writeRefusal error) {
 		return nil, errStarting
 	case l.progress.IsConfirmed:
 		problem = newWriteQuorumError(l.search.ListSilentNodes())
+	case !c.holdsFrame(l.search.GetEnd()):
+		// That is no reason to fence yet: the frame may be of a history that was given up.
+		problem = newMissingEntriesError(l.search.ListSilentNodes())
 	default:
 		problem = newRollbackCheckError(l.search.ListSilentNodes())
 	}
@@ -310,6 +318,12 @@ func newRollbackCheckError(names []string) error {
 	return model.Errorf(model.CodeUnavailable,
 		"%s while %d data nodes are silent (%s); start them, or run 'photostore member confirm' "+
 			"if no metadata disk was rolled back", wire.RollbackCheckReason, len(names), formatNames(names))
+}
+
+func newMissingEntriesError(names []string) error {
+	return model.Errorf(model.CodeUnavailable,
+		"%s, and waits for %d silent data nodes (%s); start them, and then run 'photostore restore' if the status "+
+			"still names it", wire.MissingEntriesReason, len(names), formatNames(names))
 }
 
 func newWriteQuorumError(names []string) error {

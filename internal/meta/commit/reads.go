@@ -102,14 +102,15 @@ func (c *Core) AnswerQuorumRead(
 // FinishHeartbeat completes the reply to request, whose assignment and settings direct a data node's deletions.
 //
 // A process registers only after it has had a reply, and the log may need it as a new log node. So one without an
-// assignment gets at least the bare state.
+// assignment gets at least the bare state. So does every node while the log is merely late, because a whole fleet
+// would repeat its refused heartbeats at once.
 func (c *Core) FinishHeartbeat(request *wire.HeartbeatRequest, reply *wire.HeartbeatReply, done func(error)) {
 	changes := c.config.Storage.GetChanges()
 	// The map and the settings were read after the state.
 	_, appliedIndex := c.config.Index.GetLogNodes()
 	lastChange := min(max(changes.GetControlChange(), changes.GetConfigChange()), appliedIndex)
 	c.AwaitStored(lastChange, placementTimeout, func(err error) {
-		if err != nil && request.AssignmentEpoch == 0 {
+		if err != nil && (request.AssignmentEpoch == 0 || c.published.Load().problem == nil) {
 			state := c.DescribeState(reply.State)
 			*reply = wire.HeartbeatReply{State: state, Interval: reply.Interval, IsWithheld: true}
 			c.AwaitStored(0, placementTimeout, done)

@@ -51,6 +51,8 @@ type SearchConfig struct {
 	// AbandonedSets are never awaited, and store the last frame again only on the nodes that answer. The end may then
 	// be too early.
 	AbandonedSets []recoverylog.NodeSet
+	// AbandonedAt is the entry that abandoned them. It accepts every rollback of a node that an earlier frame shows.
+	AbandonedAt model.LogIndex
 	// KnownEpoch may be in use although no node reports it.
 	KnownEpoch recoverylog.Epoch
 	// ListLaterSets returns the sets that are known to follow end. They must answer too, because the log may have left
@@ -232,7 +234,7 @@ func (s *Search) isAbandoned(set recoverylog.NodeSet) bool {
 // hasAnswered is false for a node that lacks a frame which it is known to have synced. Its disk was rolled back.
 func (s *Search) hasAnswered(node recoverylog.Node) bool {
 	index, end := s.findAnswer(node.Tail), s.round.end
-	if index < 0 || end == nil {
+	if index < 0 || end == nil || model.LogIndex(end.Last.Index) < s.config.AbandonedAt {
 		return index >= 0
 	}
 	newest, synced := s.round.answers[index].Newest, end.FindAcknowledged(node.Tail)

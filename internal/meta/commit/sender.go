@@ -13,9 +13,10 @@ import (
 const (
 	// hedgeDelay is the wait after which a delivery calls further nodes, twice as many each time.
 	hedgeDelay = 50 * time.Millisecond
-	// The first wait is hedgeFactor times the nodes' usual latency, if that is longer, because a hedge costs a busy
-	// hard disk a seek.
+	// The first wait is hedgeFactor times the nodes' usual latency, from minHedgeDelay to maxHedgeDelay. Every commit
+	// waits for the one delivery, so it is short unless a hedge would cost a busy hard disk a seek.
 	hedgeFactor   = 3
+	minHedgeDelay = 10 * time.Millisecond
 	maxHedgeDelay = 200 * time.Millisecond
 	// retryDelay follows a failed call to a node.
 	retryDelay = 100 * time.Millisecond
@@ -132,13 +133,25 @@ func (s *sender) startDelivery(started *delivery) {
 		spareCount = 0
 	}
 	s.extendDelivery(spareCount)
-	var latency time.Duration
-	for _, node := range started.nodes.Nodes {
-		if started.states[node.Tail] == callPending {
-			latency = max(latency, s.getPeer(node).latency)
+	started.hedgeAt = s.readClock().Add(min(s.computeHedgeDelay(started), maxHedgeDelay))
+}
+
+// computeHedgeDelay follows the median of the called nodes, because the slowest is the one that a hedge replaces.
+func (s *sender) computeHedgeDelay(d *delivery) time.Duration {
+	var latencies []time.Duration
+	for _, node := range d.nodes.Nodes {
+		if d.states[node.Tail] == callPending {
+			latencies = append(latencies, s.getPeer(node).latency)
 		}
 	}
-	started.hedgeAt = s.readClock().Add(min(max(hedgeFactor*latency, hedgeDelay), maxHedgeDelay))
+	slices.Sort(latencies)
+	switch {
+	case len(latencies) == 0:
+		return hedgeDelay
+	case d.hasBusyDisks:
+		return max(hedgeFactor*slices.Max(latencies), hedgeDelay)
+	}
+	return max(hedgeFactor*latencies[(len(latencies)-1)/2], minHedgeDelay)
 }
 
 // advance completes the current delivery, or starts its calls that are due.

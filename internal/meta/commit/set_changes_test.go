@@ -210,3 +210,19 @@ func TestConfirmationAbandonsTheSetBeforeThoseOfTheIndex(t *testing.T) {
 	w.run(time.Second, g)
 	w.requireCommit(g, "second")
 }
+
+func TestConfirmedLogContinuesOnItsRolledBackNodes(t *testing.T) {
+	w, g := startServingGroup(t, 3)
+	snapshots := []tail{*w.tails[1], *w.tails[2]}
+	for _, key := range []string{"second", "third", "fourth"} {
+		w.requireCommit(g, key)
+	}
+	*w.tails[1], *w.tails[2] = snapshots[0], snapshots[1]
+	restarted := w.startGroup(g.log)
+	w.run(time.Second, restarted)
+	require.ErrorContains(t, *restarted.getLeader().lookUp("fourth"), "silent (data-2, data-3)")
+	w.confirmLog(restarted)
+	restarted.getLeader().appendEntry("", new(w.buildSet(w.tails)))
+	w.run(time.Second, restarted)
+	w.requireCommit(restarted, "fifth")
+}

@@ -80,6 +80,8 @@ type waiter struct {
 	index       model.LogIndex
 	// isCommit makes it wait for Core.copiedIndex.
 	isCommit bool
+	// isDelete is wire.CommitRequest.HasOnlyDeletes.
+	isDelete bool
 	deadline time.Time
 	done     func(error)
 }

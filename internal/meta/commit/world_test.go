@@ -256,8 +256,12 @@ func (w *world) recordShown(log []entry) {
 
 // commit returns where the outcome will be, which is errUnreachable until then.
 func (m *member) commit(key string) *error {
+	return m.sendCommit(&wire.CommitRequest{Batch: []byte(key)})
+}
+
+func (m *member) sendCommit(request *wire.CommitRequest) *error {
 	outcome, index := new(errUnreachable), len(m.group.log)+1
-	m.core.Commit(&wire.CommitRequest{Batch: []byte(key)}, func(response *wire.CommitResponse, err error) {
+	m.core.Commit(request, func(response *wire.CommitResponse, err error) {
 		if *outcome = err; err == nil {
 			require.GreaterOrEqual(m.world.t, int(response.State.Index), index)
 			m.world.recordShown(m.group.log[:response.State.Witness.Index])

@@ -1,12 +1,15 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
@@ -158,11 +161,15 @@ func (n *Node) openCheckpoint(
 			return nil, err
 		}
 	}
-	err = n.runAsWorker(ctx, func(context.Context) (err error) {
+	err = n.runAsWorker(ctx, func(ctx context.Context) (err error) {
 		if isStaleBackup {
 			opened, err = n.checkpoints.Create(n.storage.CheckpointWithTail)
 		} else {
-			opened, err = n.checkpoints.Open(request.ResumedID)
+			opened, err = n.checkpoints.Open(request)
+		}
+		// The creation reads the index's header. No receiver gets that block, so none would ask for a verification.
+		if pebble.IsCorruptionError(err) {
+			return cmp.Or(n.verifyFiles(ctx), err)
 		}
 		return err
 	})

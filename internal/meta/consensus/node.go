@@ -2,8 +2,8 @@
 // and disk.
 //
 // There is no event loop. The goroutine that has an input locks the core, passes the input and
-// dispatches the output, so a message or a read costs no hand-off between goroutines. Two workers
-// do the blocking work: one appends to the log, and one applies to the state machine.
+// dispatches the output, so a message or a read costs no hand-off between goroutines. Workers
+// do the blocking work: one appends to the log, and a pipeline of three applies to the state machine.
 package consensus
 
 import (
@@ -86,6 +86,8 @@ type Node struct {
 	checkpoints *checkpoint.Source
 	metrics     *metrics
 	status      atomic.Pointer[Status]
+	// startedApplies has no buffer.
+	startedApplies chan startedApply
 	// createdGroup is the result of GetCreatedGroup.
 	createdGroup atomic.Uint64
 
@@ -98,10 +100,11 @@ type Node struct {
 	mutex sync.Mutex
 	core  *replica.Core
 	// roleChanged is closed and replaced when the leader, the term or the member list changes, or that list is synced.
-	roleChanged chan struct{}
-	appends     *workQueue[replica.AppendTask]
-	applies     *workQueue[replica.ApplyTask]
-	prefetches  *workQueue[model.Proposal]
+	roleChanged  chan struct{}
+	appends      *workQueue[replica.AppendTask]
+	applies      *workQueue[replica.ApplyTask]
+	prefetches   *workQueue[model.Proposal]
+	applyResults *workQueue[replica.ApplyResult]
 	// prefetchedIndex belongs to the last proposal that was pushed to prefetches.
 	prefetchedIndex model.LogIndex
 	// stopChecksum cancels the checksum in progress and waits for it.
@@ -114,8 +117,10 @@ type Node struct {
 
 	// stagedMutex is held while the staged directory is written.
 	stagedMutex sync.Mutex
-	// fetchTimeout is the call timeout of the next snapshot transfer, under stagedMutex.
+	// fetchTimeout is the call timeout of the next snapshot transfer, under stagedMutex. It is zero before the first.
 	fetchTimeout time.Duration
+	// receiverID is the checkpoint.Receiver.ID of every snapshot transfer of this process.
+	receiverID uint64
 	// verificationSlot holds a token while the verification directory is in use.
 	verificationSlot chan struct{}
 }
@@ -145,15 +150,18 @@ func Open(config Config) (*Node, error) {
 		client:       rpc.NewClient(config.Credentials),
 		storage:      storage,
 		checkpoints:  checkpoints,
+		receiverID:   model.DrawID(),
 		core:         core,
 		roleChanged:  make(chan struct{}),
 		appends:      newWorkQueue[replica.AppendTask](),
 		applies:      newWorkQueue[replica.ApplyTask](),
 		prefetches:   newWorkQueue[model.Proposal](),
+		applyResults: newWorkQueue[replica.ApplyResult](),
 		stopChecksum: func() {},
 		logGrewAt:    storage.TrackAppendTime(),
 		detector:     slowness.NewDetector(config.Address),
 
+		startedApplies:   make(chan startedApply),
 		verificationSlot: make(chan struct{}, 1),
 	}
 	if err := config.FS.RemoveAll(n.getVerificationDirectory()); err != nil {
@@ -166,7 +174,9 @@ func Open(config Config) (*Node, error) {
 	n.registerHandlers(config.Server)
 	n.publishStatus()
 	n.workers.Go(func() { runQueue(n, n.appends, n.executeAppends) })
-	n.workers.Go(func() { runQueue(n, n.applies, n.executeApplies) })
+	n.workers.Go(func() { runQueue(n, n.applies, n.startApplies) })
+	n.workers.Go(n.finishApplies)
+	n.workers.Go(func() { runQueue(n, n.applyResults, n.completeApplies) })
 	n.workers.Go(func() { runQueue(n, n.prefetches, n.executePrefetches) })
 	n.workers.Go(n.runTicker)
 	n.workers.Go(n.runMaintenance)

@@ -49,6 +49,10 @@ func (n *Node) Restore(ctx context.Context, request *wire.RestoreRequest) (*wire
 	if err == nil {
 		restored, err = replica.DecodeRecord(position)
 	}
+	// The end of the recovery log has later members, with which StageBackup has made this check.
+	if err == nil && !response.IsExact && request.Directory != "" {
+		err = request.CheckSilentAddresses(listVoterAddresses(restored.Members))
+	}
 	if err != nil {
 		return nil, model.Errorf(model.CodeInvalidRequest, "metadata node %s cannot rebuild the index: %v",
 			n.config.Name, err)
@@ -142,8 +146,7 @@ func (n *Node) CheckFormerMembers(ctx context.Context, end *recoverylog.FrameHea
 func CheckFormerGroup(
 	end *recoverylog.FrameHeader, probe func(address string) (report *wire.MemberReport, isStopped bool),
 ) error {
-	isLearner := func(address string) bool { return slices.Contains(end.Learners, address) }
-	voterLists := [][]string{slices.DeleteFunc(slices.Clone(end.Members), isLearner), end.Members}
+	voterLists := [][]string{end.ListVoters(), end.Members}
 	reportsByAddress, areStopped := map[string]*wire.MemberReport{}, map[string]bool{}
 	for index := 0; index < len(voterLists); index++ {
 		var reports []wire.MemberReport

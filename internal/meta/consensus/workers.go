@@ -23,6 +23,8 @@ const (
 	// as long, up to maxFetchTimeout, so that a source that is only slow still completes one.
 	minFetchTimeout = 10 * time.Second
 	maxFetchTimeout = 16 * minFetchTimeout
+	// snapshotRefreshInterval bounds how long the source of a snapshot keeps the tables that it has replaced.
+	snapshotRefreshInterval = 10 * time.Minute
 	// maxPrefetchLead is the number of entries by which a prefetch may precede the applied one.
 	maxPrefetchLead = 512
 )
@@ -82,19 +84,66 @@ func (n *Node) executeAppends(tasks []replica.AppendTask) error {
 	return n.updateCore(func(core *replica.Core) { core.CompleteAppend(tasks) })
 }
 
-func (n *Node) executeApplies(tasks []replica.ApplyTask) error {
+// startedApply passes from the first stage of applying to the second.
+type startedApply struct {
+	*replica.StartedApply
+	duration time.Duration
+}
+
+// startApplies is the first of three stages, each of which has a goroutine. It waits until the second is idle, so
+// that the tasks which arrive meanwhile share a transaction.
+func (n *Node) startApplies(tasks []replica.ApplyTask) error {
 	start := time.Now()
-	result, err := n.storage.Apply(tasks)
+	started, err := n.storage.StartApply(tasks)
+	if err != nil {
+		return err
+	}
+	select {
+	case n.startedApplies <- startedApply{started, time.Since(start)}:
+	case <-n.ctx.Done():
+	}
+	return nil
+}
+
+// finishApplies is the second stage.
+func (n *Node) finishApplies() {
+	for n.ctx.Err() == nil {
+		select {
+		case started := <-n.startedApplies:
+			if err := n.finishApply(started); err != nil {
+				n.stop(err)
+			}
+		case <-n.ctx.Done():
+		}
+	}
+}
+
+func (n *Node) finishApply(started startedApply) error {
+	start := time.Now()
+	result, err := n.storage.FinishApply(started.StartedApply)
 	for _, task := range result.Checksums {
 		n.startChecksum(task)
 	}
 	if err != nil {
 		return err
 	}
-	duration := time.Since(start)
+	duration := started.duration + time.Since(start)
 	n.metrics.applySeconds.Observe(duration.Seconds())
 	n.useDetector(func(detector *slowness.Detector) { detector.RecordApply(duration) })
-	return n.updateCore(func(core *replica.Core) { core.CompleteApply(result) })
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.applyResults.push([]replica.ApplyResult{result})
+	return nil
+}
+
+// completeApplies is the third stage. On a leader, its callbacks build the next frame of the recovery log.
+func (n *Node) completeApplies(results []replica.ApplyResult) error {
+	for _, result := range results {
+		if err := n.updateCore(func(core *replica.Core) { core.CompleteApply(result) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // queuePrefetches lets the reads of a proposal overlap its replication, or, on a member that is more than
@@ -155,8 +204,10 @@ func (n *Node) fetchSnapshot(address string) {
 	timeout, startedAt := max(n.fetchTimeout, minFetchTimeout), time.Now()
 	receiver := checkpoint.Receiver{
 		FS: n.config.FS, Client: n.client, Verifier: n.config.Verifier, CallTimeout: timeout,
-		AbortsSlowTransfer: timeout < maxFetchTimeout,
+		AbortsSlowTransfer: timeout < maxFetchTimeout, RefreshInterval: snapshotRefreshInterval,
+		PrefersRecordedSource: n.fetchTimeout == 0, Logger: n.config.Logger, ID: n.receiverID,
 	}
+	n.fetchTimeout = timeout
 	var record replica.Record
 	fetched, err := receiver.Fetch(n.ctx, address, n.storage.GetStagedDirectory())
 	if err == nil {

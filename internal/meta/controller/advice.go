@@ -26,7 +26,7 @@ var plainShellWord = regexp.MustCompile(`^[\w./:@+=,-]+$`)
 func listAdvice(status *statusapi.Status) []statusapi.Advice {
 	all := slices.Concat(adviseOnRestore(status), adviseOnClients(status), adviseOnRedundancy(status),
 		adviseOnDataNodes(status), adviseOnLogNodes(status), adviseOnRefusals(status), adviseOnLabels(status),
-		adviseOnSpace(status), adviseOnSettings(status),
+		adviseOnSpace(status), adviseOnSettings(status), adviseOnCoding(status),
 		adviseOnErrors(status), adviseOnBackup(status), adviseOnMirrors(status), adviseOnClock(status.Clock))
 	return append([]statusapi.Advice{}, all...) // JSON shows an empty array, not null.
 }

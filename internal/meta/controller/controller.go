@@ -16,6 +16,7 @@ import (
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/planner"
+	"photostore/internal/meta/stripeplan"
 )
 
 const (
@@ -39,6 +40,8 @@ type View struct {
 	ReadUsage func() []model.Digest
 	// ReadGroupUsage does so for the mean slot of every stripe group. It is called only if the map has one.
 	ReadGroupUsage func() []model.Digest
+	// ReadCodingQueue answers the query from the applied state, which is at least as new as the view.
+	ReadCodingQueue func(*indexquery.CodingQuery) (*indexquery.CodingPage, error)
 	// ClockOffset is the time by which the index dates backups, minus the leader's.
 	ClockOffset time.Duration
 }
@@ -47,6 +50,7 @@ type View struct {
 // clock and performs no I/O. It is safe for concurrent use.
 type Controller struct {
 	detector     *failureDetector
+	stripes      *stripeplan.Planner
 	writeWeights atomic.Pointer[ring.WriteWeights]
 	// substitutedAfter is the epoch of the map for which substitutes were proposed, or zero once a later map has been
 	// planned.
@@ -74,6 +78,7 @@ type Controller struct {
 func New() *Controller {
 	return &Controller{
 		detector: newFailureDetector(), logNodes: logNodePlan{doubtfulUntil: map[model.DiskID]time.Duration{}},
+		stripes: stripeplan.New(),
 	}
 }
 
@@ -86,6 +91,9 @@ func (c *Controller) HandleHeartbeat(view View, request *wire.HeartbeatRequest) 
 	reply, err := c.detector.recordHeartbeat(view, request)
 	if err == nil && view.Log != nil {
 		reply.TailRelease = view.Log.getTailRelease(request.Registration.Disk)
+	}
+	if err == nil {
+		reply.HasCodingWork = c.stripes.HasWork()
 	}
 	return reply, err
 }

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"slices"
+
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
@@ -15,8 +17,9 @@ type groupSummary struct {
 	counts *statusapi.GroupCounts
 	// usage is indexed by group ID, and has the size of a mean slot.
 	usage planner.Usage
-	// lowest is the minimum over all groups.
-	lowest ring.GroupRedundancy
+	// vacated is the result of listVacatedGroups, and lowest the minimum over all other groups.
+	vacated []model.GroupID
+	lowest  ring.GroupRedundancy
 }
 
 // readGroupUsage returns an element for each group of the view's map, which may be older than the index.
@@ -28,15 +31,48 @@ func (v View) readGroupUsage() planner.Usage {
 	return usage
 }
 
+// listVacatedGroups returns the empty groups of the codes that are no longer safe enough, in ascending order. Groups
+// are never removed, so these would otherwise lower the reported tolerance for ever.
+func listVacatedGroups(placementMap *ring.Map, usage planner.Usage) (vacated []model.GroupID) {
+	for group := range placementMap.Groups() {
+		if usage[group.ID].Count == 0 {
+			vacated = append(vacated, group.ID)
+		}
+	}
+	if len(vacated) == 0 {
+		return nil
+	}
+	choice, err := planner.ChooseCode(placementMap)
+	return slices.DeleteFunc(vacated, func(id model.GroupID) bool {
+		return err == nil && slices.Contains(choice.AdequateCodes, placementMap.GetGroup(id).Code)
+	})
+}
+
+// refreshVacatedGroups completes refreshSummary. A group gains its first stripe, or loses its last, within one epoch.
+func (c *Controller) refreshVacatedGroups(view View) {
+	s := c.summary
+	view.Map = s.placementMap
+	if usage := view.readGroupUsage(); !slices.Equal(listVacatedGroups(s.placementMap, usage), s.groups.vacated) {
+		c.setSummary(s.placementMap, s.plan, s.groups.plan, usage)
+	}
+}
+
 // addGroups completes the result of summarizePlacement. plan is nil, or covers all groups of the map.
 func (s *placementSummary) addGroups(plan *planner.SlotPlan, usage planner.Usage) {
 	if s.placementMap.GetGroupCount() == 0 {
 		return
 	}
 	s.groups = groupSummary{plan: plan, usage: usage, counts: &statusapi.GroupCounts{Total: len(usage)}}
+	s.groups.vacated = listVacatedGroups(s.placementMap, usage)
+	s.groups.lowest = ring.GroupRedundancy{
+		SpareCount: model.MaxSlotCount, ToleratedCounts: ring.NewFullRedundancy(model.MaxSlotCount).DomainCounts,
+		ToleratesZoneAndHost: true,
+	}
 	for group := range s.placementMap.Groups() {
 		redundancy := s.placementMap.MeasureGroupRedundancy(group)
-		s.recordGroupRedundancy(group, redundancy)
+		if _, isVacated := slices.BinarySearch(s.groups.vacated, group.ID); !isVacated {
+			s.recordGroupRedundancy(group, redundancy)
+		}
 		// This many fragments are as far from a loss as that many replicas.
 		copyCount := max(0, redundancy.SpareCount+1)
 		for position, slot := range group.Slots {
@@ -53,9 +89,6 @@ func (s *placementSummary) addGroups(plan *planner.SlotPlan, usage planner.Usage
 
 func (s *placementSummary) recordGroupRedundancy(group ring.Group, redundancy ring.GroupRedundancy) {
 	g, toleratedCount := &s.groups, redundancy.ToleratedCounts[ring.LevelNode]
-	if group.ID == 0 {
-		g.lowest = redundancy
-	}
 	g.lowest.LowerTo(redundancy)
 	switch {
 	case redundancy.SpareCount < 0:
@@ -70,7 +103,7 @@ func (s *placementSummary) recordGroupRedundancy(group ring.Group, redundancy ri
 		if toleratedCount == 0 {
 			s.lastCopies = append(s.lastCopies, group.Slots[0].ID)
 		}
-	case g.usage[group.ID].Count == 0: // A group of a former code would otherwise keep the status from SAFE for ever.
+	case g.usage[group.ID].Count == 0: // It gets no stripe while it is in too few domains.
 	case toleratedCount < s.placementMap.GetReplicaCount()-1,
 		g.plan != nil && !redundancy.IsAtLeast(g.plan.GetRedundancy(group.ID)):
 		g.counts.UnderSpread++

@@ -122,6 +122,8 @@ func (c *Controller) describeCandidate(view View, node *ring.Node, fleet fleetRe
 	switch {
 	case node.State == ring.NodeRetired || node.State == ring.NodeReplaced || (!isWorking && !candidate.IsInSet):
 		return candidate, false
+	case !node.IsMember() && isWorking && node.State == ring.NodeActive && !node.NeedsZone:
+		candidate.Fitness = lognodes.FitnessUnstable
 	case !node.IsMember() && isWorking:
 		candidate.Fitness = lognodes.FitnessLeaving
 	case !node.IsMember():

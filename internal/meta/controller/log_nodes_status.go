@@ -20,7 +20,8 @@ func (c *Controller) describeLogNodes(view View, fleet fleetReport) *statusapi.L
 	_, isChangeDue := c.chooseLogNodes(view, fleet)
 	described := &statusapi.LogNodes{
 		Nodes: []statusapi.LogNode{}, QuorumSize: set.QuorumSize, FailureDomain: set.DomainLevel,
-		IsChanging: isChangeDue || view.Log.StoredIndex < view.Log.ChangedAt,
+		IsChanging:       isChangeDue || view.Log.StoredIndex < view.Log.ChangedAt,
+		NeedsFormerNodes: view.Log.FormerChangedAt != 0 && view.Log.getCoveredIndex() < view.Log.ChangedAt,
 	}
 	forWrites, forColdStart := lognodes.CountToleratedFailures(set, isWorking)
 	described.WriteFailuresTolerated, described.RestartFailuresTolerated = forWrites, forColdStart
@@ -49,7 +50,12 @@ func adviseOnLogNodes(status *statusapi.Status) (all []statusapi.Advice) {
 		if node.Tail != nil && node.Tail.Error != "" {
 			all = append(all, statusapi.Advice{
 				Problem: node.Name + ": " + node.Tail.Error,
-				Remedy:  "remove the cause and restart the node; if its SSD has failed, restart it without --log-dir",
+				Remedy:  "remove the cause and restart the node",
+			})
+		} else if node.Tail != nil && node.Tail.LogDirectoryError != "" {
+			all = append(all, statusapi.Advice{
+				Problem: node.Name + ": the recovery log has moved to the data disk: " + node.Tail.LogDirectoryError,
+				Remedy:  "repair or replace the SSD of --log-dir, and restart the node",
 			})
 		}
 	}

@@ -193,3 +193,23 @@ func TestStopIsRefusedIfItLeavesNoLogQuorum(t *testing.T) {
 		}
 	}
 }
+
+// A node that has returned from a crash loop stays dead for some time. A small set needs it all the same.
+func TestReturnedNodeFillsASmallSetOfLogNodes(t *testing.T) {
+	const returned, retiring = 5, 6
+	f := newLoggingFleet(t, 6, 6)
+	f.view.Log.SegmentEnd = f.view.Log.StoredIndex
+	for range 4 {
+		f.stopNodes(returned)
+		f.runFor(repairDelay / 2)
+		f.restartNodes(returned)
+		f.runFor(2 * time.Second)
+	}
+	health := f.view.Map.GetNode(f.getNodeID(returned)).Health
+	require.True(t, health.IsDead && !health.IsDown, "%+v", health)
+	f.applyChange(ring.Change{Retire: []model.NodeID{f.getNodeID(retiring)}})
+	f.runFor(2 * time.Second)
+
+	isWorking := func(node recoverylog.Node) bool { return !slices.Contains([]int{1, 2}, int(node.Disk)) }
+	require.True(t, f.view.Log.Current.IsWriteQuorum(isWorking), "log nodes %v", f.listLogNodes())
+}

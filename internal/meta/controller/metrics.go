@@ -55,6 +55,7 @@ func NewCollector(getRunner func() *Runner) prometheus.Collector {
 					float64(count), prometheus.Labels{"operation": operation})
 			}
 		}
+		emitCodingMetrics(status, emit)
 		movement := status.Movement
 		countsByPhase := map[string]int{
 			"planned": movement.PlannedVnodes, "running": movement.RunningVnodes, "deferred": movement.DeferredVnodes,

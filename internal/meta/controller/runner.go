@@ -29,6 +29,8 @@ type Cluster interface {
 	GetLogView() *LogView
 	// ProposeLogNodes returns nil once GetLogView reflects the change.
 	ProposeLogNodes(ctx context.Context, command *indexcmd.SetLogNodes) error
+	// ProposeCommand returns nil once GetView reflects the command.
+	ProposeCommand(ctx context.Context, command *indexcmd.Command) error
 }
 
 // Runner drives a Controller with the real clock for one term of leadership.
@@ -38,23 +40,29 @@ type Runner struct {
 	logger     *slog.Logger
 	// reports wakes the loop of Controller.StepFailures.
 	reports chan struct{}
+	// flushes wakes the loop of Controller.StepCoding.
+	flushes chan struct{}
 }
 
 // NewRunner returns a runner whose methods may be called before and during Run.
 func NewRunner(cluster Cluster, logger *slog.Logger) *Runner {
-	return &Runner{controller: New(), cluster: cluster, logger: logger, reports: make(chan struct{}, 1)}
+	return &Runner{
+		controller: New(), cluster: cluster, logger: logger,
+		reports: make(chan struct{}, 1), flushes: make(chan struct{}, 1),
+	}
 }
 
 // Run proposes the controller's changes until ctx ends. Failures have a loop of their own, because a plan for
 // 3,000 nodes takes a second.
 func (r *Runner) Run(ctx context.Context) {
-	var failureLoop sync.WaitGroup
-	defer failureLoop.Wait()
-	failureLoop.Go(func() {
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() {
 		wait.RunSteps(ctx, r.reports, func() time.Duration {
 			return r.runStep(ctx, r.getView(), r.controller.StepFailures)
 		})
 	})
+	loops.Go(func() { r.runCoding(ctx) })
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		view := r.getView()
 		if command := r.controller.PlanLogNodes(view); command != nil {
@@ -138,11 +146,19 @@ func (r *Runner) BuildStatus() *statusapi.Status {
 	return r.controller.BuildStatus(time.Now(), r.getView())
 }
 
-// SelectWorkingLogNodes returns a predicate for the log nodes that are up, and take frames in the tail file that their
-// set names.
-func (r *Runner) SelectWorkingLogNodes() func(recoverylog.Node) bool {
-	placementMap := r.getView().Map
-	return r.controller.detector.buildFleetReport(placementMap).selectWorkingLogNodes(placementMap, nil)
+// SelectIntactLogNodes returns a predicate for the log nodes that are up, take frames in the tail file that their
+// set names, and have dropped none that a restore needs.
+func (r *Runner) SelectIntactLogNodes() func(recoverylog.Node) bool {
+	view := r.getView()
+	fleet := r.controller.detector.buildFleetReport(view.Map)
+	isWorking := fleet.selectWorkingLogNodes(view.Map, nil)
+	return func(member recoverylog.Node) bool {
+		if !isWorking(member) {
+			return false
+		}
+		tail := fleet.observations[view.Map.FindNodeByDisk(member.Disk).ID].report.Tail
+		return tail == nil || view.Log == nil || model.LogIndex(tail.DroppedIndex) <= view.Log.SegmentEnd
+	}
 }
 
 // GetMovementVnodes calls Controller.GetMovementVnodes for the present.

@@ -20,6 +20,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.refreshSummary(now, view)
+	c.refreshVacatedGroups(view)
 	s, settings := c.summary, view.Settings
 	fleet := c.detector.buildFleetReport(s.placementMap)
 	listedPartitions := s.unavailable[:min(len(s.unavailable), maxListedPartitions)]
@@ -61,8 +62,8 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 	}
 	status.RefusedNodes, status.DomainLosses = c.detector.listRefusedNodes(), s.assessDataLosses(view.Log, fleet)
 	status.Spread.UsesZones, status.ReplicaChange = s.placementMap.UsesZones(), s.describeReplicaChange()
-	status.Groups = s.groups.counts
 	usage, isEven := view.ReadUsage(), false
+	status.Groups, status.Coding = s.groups.counts, c.describeCoding(view, usage)
 	if s.plan != nil {
 		balance := s.plan.MeasureBalance(s.placementMap, usage)
 		groupBalance := s.measureGroupBalance()
@@ -121,6 +122,7 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 	}
 	if !node.Health.IsDown && described.IsUsageKnown {
 		described.Release = cmp.Or(report.Release, model.PreviousRelease)
+		described.MonitorAddress = report.MonitorAddress
 	}
 	described.IsErasing = node.State == ring.NodeRetired && !node.Health.IsDown &&
 		(report.NeedsErasure || !described.IsUsageKnown)

@@ -81,7 +81,7 @@ func assessStop(view View, fleet fleetReport, ids, silentIDs []model.NodeID) *st
 		assessment.Reason = fmt.Sprintf("only %d other data nodes can store blobs, and a write needs %d",
 			writableCount, replicaCount)
 	default:
-		assessment.Reason = cmp.Or(explainGroupOutage(placementMap, ids, silentIDs),
+		assessment.Reason = cmp.Or(explainGroupOutage(view, ids, silentIDs),
 			explainLogOutage(view, fleet, absentIDs))
 	}
 	assessment.IsSafe = assessment.Reason == ""
@@ -90,10 +90,12 @@ func assessStop(view View, fleet fleetReport, ids, silentIDs []model.NodeID) *st
 
 // explainGroupOutage returns why the stripes do not allow the nodes in ids to be stopped, or "". The nodes in silentIDs
 // count as down.
-func explainGroupOutage(placementMap *ring.Map, ids, silentIDs []model.NodeID) string {
-	absentIDs := slices.Concat(ids, silentIDs)
+func explainGroupOutage(view View, ids, silentIDs []model.NodeID) string {
+	placementMap, absentIDs := view.Map, slices.Concat(ids, silentIDs)
+	vacated := listVacatedGroups(placementMap, view.readGroupUsage())
 	for group := range placementMap.Groups() {
-		if !slices.ContainsFunc(group.ListHolders(), func(id model.NodeID) bool { return slices.Contains(ids, id) }) {
+		if _, isVacated := slices.BinarySearch(vacated, group.ID); isVacated ||
+			!slices.ContainsFunc(group.ListHolders(), func(id model.NodeID) bool { return slices.Contains(ids, id) }) {
 			continue
 		}
 		if placementMap.MeasureGroupRedundancy(group, silentIDs...).SpareCount < int(group.Code.ParityCount) {

@@ -16,12 +16,14 @@ func TestStopIsRefusedIfItLeavesTooFewFragments(t *testing.T) {
 		move := ringtest.NewMove(placementMap, slot.ID, model.NodeID(position+1))
 		placementMap = ringtest.ApplyMovesToEmpty(t, placementMap, move)
 	}
+	usage := []model.Digest{{Count: 1}}
+	view := View{Map: placementMap, ReadGroupUsage: func() []model.Digest { return usage }}
 	for expected, testCase := range map[string]struct{ ids, silentIDs []model.NodeID }{
 		"^$":                       {ids: []model.NodeID{1, 2, 3, 4, 5, 13}, silentIDs: []model.NodeID{14}},
 		"too many fragments":       {ids: []model.NodeID{1, 2, 3, 4, 5, 6}},
 		"lack a verified fragment": {ids: []model.NodeID{1}, silentIDs: []model.NodeID{2}},
 	} {
-		reason := assessStop(View{Map: placementMap}, fleetReport{}, testCase.ids, testCase.silentIDs).Reason
+		reason := assessStop(view, fleetReport{}, testCase.ids, testCase.silentIDs).Reason
 		require.Regexp(t, expected, reason)
 	}
 }

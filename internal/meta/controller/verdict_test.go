@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/ring/ringtest"
@@ -33,6 +34,10 @@ func TestLearnerMakesTheStatusDegraded(t *testing.T) {
 func (f *fakeFleet) GetView() controller.View { return f.view }
 
 func (f *fakeFleet) ProposeChange(context.Context, *ring.Change) error { return errors.ErrUnsupported }
+
+func (f *fakeFleet) ProposeCommand(context.Context, *indexcmd.Command) error {
+	return errors.ErrUnsupported
+}
 
 func TestNodeWithAFailedDiskMayNotStopWhileItsPartitionsLackCopies(t *testing.T) {
 	t.Parallel()

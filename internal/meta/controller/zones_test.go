@@ -110,6 +110,27 @@ func TestZonesOfRunningNodesTakeEffectWithFormat5(t *testing.T) {
 	require.EqualValues(t, 2, f.getStatus().DataNodes[0].Incarnation)
 }
 
+func TestFlashOfNodesWithoutAZoneIsStoredWithFormat5(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 3))
+	f.view.State.Format = model.Format4
+	registration := &f.getNode(1).registration
+	restart := func(hasFlash bool) {
+		registration.HasFlash = hasFlash
+		f.restartNodes(1)
+		f.runFor(5 * time.Second)
+	}
+	getRecord := func() *ring.Node { return f.view.Map.FindNodeByDisk(registration.Disk) }
+	restart(true)
+	require.False(t, getRecord().HasFlash)
+	f.view.State.Format = model.Format5
+	f.runFor(time.Second)
+	require.True(t, getRecord().HasFlash)
+	require.EqualValues(t, 2, getRecord().Incarnation)
+	restart(false)
+	require.False(t, getRecord().HasFlash)
+}
+
 func TestRackThatIsRenamedBeforeFormat5TakesEffectWithTheZones(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, partitionCount, newRackedRegistrations(12, 3))

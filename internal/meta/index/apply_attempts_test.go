@@ -1,6 +1,7 @@
 package index
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -113,4 +114,31 @@ func TestAttemptsOutlastARestartAndExpire(t *testing.T) {
 		require.False(t, v.HasPrefix(rows.TableSignedChange.EncodePrefix()))
 		require.False(t, v.HasPrefix(rows.TableRetry.EncodePrefix()))
 	}))
+}
+
+func TestLateCommandsHaveEqualResultsWithEachPrefetchAndGroupSize(t *testing.T) {
+	t.Parallel()
+	const commandCount, scopeCount = 120, 40
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	f.advanceTime(rows.AttemptPeriod-time.Minute, time.Minute)
+	refusedCount := 0
+	for number := range commandCount {
+		if number == commandCount/2 {
+			f.advanceTime(2*time.Minute, time.Minute)
+		}
+		// Neighbours often share a scope, and so do commands of both periods.
+		scopes := []uint64{uint64((number/2 + f.random.IntN(2)) % scopeCount)}
+		signedAt := []uint32{10, 12, 14, math.MaxUint32}[f.random.IntN(4)]
+		attempt := indexcmd.Attempt{Scopes: scopes, SignedAt: signedAt, Fingerprint: uint32(number)}
+		attempt.Lateness = &indexcmd.Lateness{Scopes: scopes, LastConcurrentDate: min(signedAt, 11)}
+		if f.commit(withAttempt(f.buildPut(bucket, formatKey(number)), attempt)).Error != nil {
+			refusedCount++
+		}
+	}
+	require.Greater(t, refusedCount, commandCount/10)
+	require.Less(t, refusedCount, commandCount*9/10)
+	for _, name := range []string{"no prefetch", "large groups", "pipeline", "deep pipeline"} {
+		f.replayWithFaults(replayVariants[name])
+	}
 }

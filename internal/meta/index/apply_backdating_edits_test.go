@@ -112,6 +112,16 @@ func TestPutCannotPrecedeEditsOnceItsAbsenceWasSeen(t *testing.T) {
 	}
 }
 
+// A policy has allowed the edit for the tags of the former version, and might deny it for those of the PUT.
+func TestPutCannotPrecedeAnEditThatDependsOnTheFormerTags(t *testing.T) {
+	t.Parallel()
+	p := beginEditedPut(t, model.VersioningOff)
+	p.command.PutObject.Object.Attributes.IsPublic = false
+	update := indexcmd.UpdateObject{Target: p.upload.Target, IsPublic: new(true), ChecksTags: true}
+	p.requireCommit(indexcmd.Command{UpdateObject: &update})
+	require.Equal(t, model.CodeConflict, getCode(p.commitPut().Error))
+}
+
 func TestPutCannotPrecedeEditsThatFollowALaterWrite(t *testing.T) {
 	t.Parallel()
 	p := beginEditedPut(t, model.VersioningOff)

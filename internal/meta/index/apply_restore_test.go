@@ -102,5 +102,7 @@ func TestBlobsOfTheBackupSkipTheGracePeriodAndStayInTheDeletionLog(t *testing.T)
 		Generation: firstGeneration, Partitions: []model.PartitionID{0, 1, 2, 3, 4, 5, 6, 7}, Limit: 10,
 	}}).Deletions
 	require.Len(t, deletions.Blobs, 2)
-	require.Len(t, f.query(indexquery.Query{GenerationLog: true}).GenerationLog, apply.DeletionLogGenerations)
+	const sampledCount = 5
+	log := f.query(indexquery.Query{GenerationLog: true}).GenerationLog
+	require.Len(t, log, apply.DeletionLogGenerations+sampledCount)
 }

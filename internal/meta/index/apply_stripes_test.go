@@ -88,6 +88,7 @@ func (f *stripeFixture) readQueue() (all indexquery.CodingPage) {
 	for from := new(model.BlobRef); from != nil; {
 		page := f.query(indexquery.Query{Coding: &indexquery.CodingQuery{From: *from, Limit: 2}}).Coding
 		all.Blobs, all.Counts, all.OldestDamage = append(all.Blobs, page.Blobs...), page.Counts, page.OldestDamage
+		all.OldestDamageAge = page.OldestDamageAge
 		from = page.Next
 	}
 	return all
@@ -218,13 +219,19 @@ func TestDeletedMemberKeepsItsFragmentUntilTheOthersHaveLeft(t *testing.T) {
 	blobs := f.putQueuedBlobs(3)
 	first := f.buildStripe(blobs...)
 	f.requireCommit(first)
+	stripeQuery := indexquery.Query{Stripes: []model.BlobID{blobs[2].ID}}
+	require.Equal(t, []uint8{0}, f.query(stripeQuery).FirstLiveShards)
 	f.requireCommit(buildDelete(f.bucket, "0", model.LatestVersion))
 	require.Nil(t, f.readQueue().OldestDamage)
 	f.passGracePeriod()
 	f.passGracePeriod()
 	require.Nil(t, f.findStripe(blobs[0].ID))
+	require.Equal(t, []uint8{1}, f.query(stripeQuery).FirstLiveShards)
 	require.Len(t, f.listFragments(), 5)
 	require.NotNil(t, f.readQueue().OldestDamage)
+	age := f.readQueue().OldestDamageAge
+	f.passGracePeriod()
+	require.InDelta(t, age+testGrace+3*time.Second, f.readQueue().OldestDamageAge, float64(time.Second))
 	require.Equal(t, indexquery.CodingCounts{QueuedBlobs: 2, Stripes: 1, DamagedStripes: 1}, f.readQueue().Counts)
 	f.requireRejection(model.CodePreconditionFailed, f.buildStripe(blobs...))
 
@@ -335,4 +342,33 @@ func TestStripesSurviveARestart(t *testing.T) {
 	}})
 	require.Nil(t, unknown.Error)
 	require.Empty(t, unknown.Partition.Record.Owners)
+}
+
+func TestStripesAreListedByDamageAndByGroup(t *testing.T) {
+	f := newStripeFixture(t, 1)
+	blobs := f.putQueuedBlobs(6)
+	intact, damaged := f.buildStripe(blobs[:3]...), f.buildStripe(blobs[3:]...)
+	f.requireCommit(intact)
+	f.requireCommit(damaged)
+	f.queueBlobs(blobs[3])
+	f.requireCommit(f.buildStripe(blobs[3]))
+	id := damaged.AddStripe.Stripe.ID
+	expected := indexquery.ListedStripe{ID: id, LiveMembers: blobs[4:], DamagedIn: new(f.GetState().Generation)}
+
+	position := indexquery.DamagePosition{Generation: *expected.DamagedIn, Stripe: id}
+	query := &indexquery.CodingQuery{DamagedFrom: &position, GroupFrom: &id}
+	page := f.query(indexquery.Query{Coding: query}).Coding
+	require.Equal(t, []indexquery.ListedStripe{expected}, page.DamagedStripes)
+	require.Equal(t, expected, page.GroupStripes[0])
+
+	position.Generation++
+	var listed []indexquery.ListedStripe
+	for group := range model.GroupID(testGroupCount) {
+		query.GroupFrom = new(model.NewStripeID(0, group, [8]byte{}))
+		page = f.query(indexquery.Query{Coding: query}).Coding
+		require.Empty(t, page.DamagedStripes)
+		listed = append(listed, page.GroupStripes...)
+	}
+	require.Len(t, listed, 3)
+	require.Contains(t, listed, indexquery.ListedStripe{ID: intact.AddStripe.Stripe.ID, LiveMembers: blobs[:3]})
 }

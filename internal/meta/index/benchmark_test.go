@@ -15,7 +15,6 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/apply"
-	"photostore/internal/meta/index/maintenance"
 )
 
 // newDiskFixture returns a fixture on the real file system, with the default cache.
@@ -35,13 +34,31 @@ func getProcessorTime(b *testing.B) time.Duration {
 // BenchmarkApply writes new keys. An operation is one object; cpu-ns/op includes compactions.
 func BenchmarkApply(b *testing.B) {
 	for _, load := range []struct {
-		batchSize               int
-		isSigned, hasSubscriber bool
-	}{{4, false, false}, {4, true, false}, {256, false, false}, {256, true, false}, {256, true, true}} {
-		name := fmt.Sprintf("batch of %d, signed %t, subscribed %t", load.batchSize, load.isSigned, load.hasSubscriber)
+		batchSize           int
+		isSigned, hasEvents bool
+		bucket              model.Bucket
+	}{
+		{batchSize: 4}, {batchSize: 4, isSigned: true}, {batchSize: 256}, {batchSize: 256, isSigned: true},
+		{batchSize: 256, isSigned: true, hasEvents: true},
+		{batchSize: 256, isSigned: true, bucket: model.Bucket{Versioning: model.VersioningEnabled}},
+		{batchSize: 256, isSigned: true, bucket: model.Bucket{
+			Versioning: model.VersioningEnabled, Quota: model.Footprint{Bytes: 1 << 50},
+			Lock: model.BucketLock{IsEnabled: true, DefaultMode: model.RetentionGovernance, DefaultDays: 30},
+		}},
+	} {
+		name := fmt.Sprintf("batch of %d, signed %t, events %t", load.batchSize, load.isSigned, load.hasEvents)
+		if load.bucket.Versioning == model.VersioningEnabled {
+			name += fmt.Sprintf(", versioned, lock and quota %t", load.bucket.Lock.IsEnabled)
+		}
+		load.bucket.Name = "photos"
 		b.Run(name, func(b *testing.B) {
 			f, batchSize := newDiskFixture(b), load.batchSize
-			bucket := f.createBucket(model.Bucket{Name: "photos", HasSubscriber: load.hasSubscriber})
+			bucket := f.createBucket(load.bucket)
+			if load.hasEvents {
+				f.addDestination("all", 1<<30)
+				rule := model.NotificationRule{Destination: "all", Events: allEvents}
+				f.requireCommit(buildNotifications(bucket, rule))
+			}
 			var proposals []model.Proposal
 			for sequence := range uint64(b.N/batchSize + 1) {
 				batch := f.buildBatch()
@@ -157,8 +174,8 @@ func BenchmarkLifecycleScan(b *testing.B) {
 			f.commitMany(versionCount, func(i int) indexcmd.Command { return f.buildPut(bucket, formatKey(i)) })
 			scannedCount := 0
 			for b.Loop() {
-				planner := maintenance.Planner{SampleRowKeys: func() ([][]byte, error) { return nil, nil }}
-				require.NoError(b, f.readView(func(v *view) { planner.PlanStep(&v.View, 0, f.now) }))
+				planner := NewMaintenancePlanner(f.Index)
+				planner.Plan(0, f.now)
 				scannedCount += planner.GetScannedCount()
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(scannedCount), "ns/version")

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
@@ -30,6 +31,10 @@ type sharedBatch struct {
 	decoded *apply.DecodedBatch
 	effects []indexcmd.Effect
 	targets []commandTarget
+	// isClaimed is set by whichever of Prefetch and the execution first needs the targets' rows, and that one
+	// closes prefetched. Prefetch first sends the rows, unless a read fails.
+	isClaimed  atomic.Bool
+	prefetched chan replacedRows
 }
 
 func (b *sharedBatch) decodeOnce() {
@@ -44,7 +49,11 @@ type batchCache struct {
 	mutex     sync.Mutex
 	byIndex   map[model.LogIndex]*sharedBatch
 	byteCount int
+	// executedIndex is the argument of the last dropBatches.
+	executedIndex atomic.Uint64
 }
+
+func (c *batchCache) getExecutedIndex() model.LogIndex { return model.LogIndex(c.executedIndex.Load()) }
 
 func isCacheable(index, appliedIndex model.LogIndex) bool {
 	return index > appliedIndex && index <= appliedIndex+maxCachedLead
@@ -65,7 +74,7 @@ func (c *batchCache) getBatches(proposals []model.Proposal, appliedIndex model.L
 			batches[i] = cached
 			continue
 		}
-		batches[i] = &sharedBatch{data: proposal.Data}
+		batches[i] = &sharedBatch{data: proposal.Data, prefetched: make(chan replacedRows, 1)}
 		hasRoom := c.byteCount+len(proposal.Data) <= maxCachedProposalBytes
 		if cached == nil && hasRoom && isCacheable(proposal.Index, appliedIndex) {
 			c.byIndex[proposal.Index] = batches[i]
@@ -79,6 +88,7 @@ func (c *batchCache) getBatches(proposals []model.Proposal, appliedIndex model.L
 func (c *batchCache) dropBatches(appliedIndex model.LogIndex) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.executedIndex.Store(uint64(appliedIndex))
 	maps.DeleteFunc(c.byIndex, func(index model.LogIndex, batch *sharedBatch) bool {
 		if isCacheable(index, appliedIndex) {
 			return false

@@ -41,7 +41,7 @@ type fixture struct {
 }
 
 func openTestIndex(t testing.TB, fs vfs.FS) *Index {
-	return openConfiguredIndex(t, Config{FS: fs, CacheBytes: testCacheBytes, Tuning: Tuning{minStoredKeyCount: 1}})
+	return openConfiguredIndex(t, Config{FS: fs, CacheBytes: testCacheBytes})
 }
 
 func openConfiguredIndex(t testing.TB, config Config) *Index {

@@ -65,7 +65,8 @@ type Index struct {
 	batchCache   batchCache
 	// lookupSlots is shared by all reads. Apply has its own, so that they cannot starve it.
 	lookupSlots *semaphore.Weighted
-	keyFilters  keyFilters
+	// isPacking is set once the database has a format that allows packed blocks.
+	isPacking atomic.Bool
 	// cancelCompaction is set while compactSpan has a compaction in progress.
 	cancelCompaction  atomic.Pointer[context.CancelFunc]
 	compactionSampler deletionSampler
@@ -74,8 +75,13 @@ type Index struct {
 
 	recoveryBlobs atomic.Pointer[recoveryBlobCache]
 
-	// transactionLock is held while a transaction modifies applyCaches.
-	transactionLock sync.Mutex
+	// executionLock is held while a transaction modifies applyCaches.
+	executionLock sync.Mutex
+	transactions  transactionQueue
+	// storageLock is held from a write of rows until its view is published.
+	storageLock sync.Mutex
+	// gapWatch is set while coverGap searches.
+	gapWatch *gapWatch
 
 	// viewLock makes the replacement of pinnedRows and state one step.
 	viewLock sync.Mutex
@@ -125,7 +131,7 @@ func (x *Index) GetMap() *ring.Map { return x.state.Load().PlacementMap }
 func (x *Index) GetSettings() model.Settings { return x.state.Load().Settings }
 
 // GetPebbleBytes returns the part of Config.CacheBytes that Pebble allocates, for blocks and memtables.
-// It changes with the size of the key filters and of the tables' metadata.
+// It changes with the size of the tables' metadata.
 func (x *Index) GetPebbleBytes() int64 { return x.cache.getPebbleBytes() }
 
 // GetPosition implements consensus.StateMachine.

@@ -6,11 +6,11 @@ import "photostore/internal/cluster/model"
 func (x *Index) ListGateways() []model.GatewayID { return x.state.Load().Gateways }
 
 // ListDigests returns the count and the bytes of each partition's blobs, or nil if the index is closed.
-// It waits for the transaction in progress.
+// It waits for the execution in progress, and may be ahead of the newest view.
 func (x *Index) ListDigests() (digests []model.Digest) {
 	_ = x.useDatabase(func() error { // The only error is errClosed.
-		x.transactionLock.Lock()
-		defer x.transactionLock.Unlock()
+		x.executionLock.Lock()
+		defer x.executionLock.Unlock()
 		digests = x.applyCaches.ListDigests()
 		return nil
 	})
@@ -20,8 +20,8 @@ func (x *Index) ListDigests() (digests []model.Digest) {
 // ListGroupDigests is ListDigests for the mean slot of each stripe group.
 func (x *Index) ListGroupDigests() (digests []model.Digest) {
 	_ = x.useDatabase(func() error { // The only error is errClosed.
-		x.transactionLock.Lock()
-		defer x.transactionLock.Unlock()
+		x.executionLock.Lock()
+		defer x.executionLock.Unlock()
 		digests = x.applyCaches.ListGroupDigests(x.GetMap())
 		return nil
 	})

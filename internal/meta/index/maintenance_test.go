@@ -180,34 +180,3 @@ func TestOneScanExpiresEveryVersionOfAKey(t *testing.T) {
 	require.Equal(t, 3, f.countVersions(bucket, "a"))
 	require.Equal(t, 3, f.countVersions(bucket, "b"))
 }
-
-func TestLifecycleScanOutlastsLeadershipTerms(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 1)
-	bucket := f.createBucket(model.Bucket{Name: "photos", Lifecycle: []model.LifecycleRule{
-		{IsEnabled: true, Prefix: "a", ExpirationDate: 1},
-		{IsEnabled: true, Prefix: "z", ExpirationDate: 1},
-	}})
-	const keptCount = 4 * maintenance.VersionsPerScanStep
-	f.commitMany(keptCount, func(i int) indexcmd.Command { return f.buildPut(bucket, "m"+formatKey(i)) })
-	f.advanceTime(2*time.Second, time.Second)
-	for _, key := range []string{"a", "y", "z"} {
-		f.requireCommit(f.buildPut(bucket, key))
-	}
-	// A large index has many table files that begin inside a bucket. Rewriting one row gives one.
-	require.NoError(t, f.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-	rowKey := rows.TableCurrent.EncodeObjectKey(indexcmd.ObjectKey{Bucket: bucket, Key: "y"})
-	require.NoError(t, f.readView(func(v *view) { require.NoError(t, f.database.Set(rowKey, v.Get(rowKey), nil)) }))
-	require.NoError(t, f.database.Flush())
-
-	// Each term has two steps, and a whole scan needs five.
-	for range 10 {
-		planner := NewMaintenancePlanner(f.Index)
-		for range 2 {
-			f.applyBatch(f.buildBatch(planner.Plan(0, f.now)...))
-		}
-	}
-	require.Zero(t, f.countVersions(bucket, "z"))
-	require.Zero(t, f.countVersions(bucket, "a"))
-	require.Equal(t, keptCount+1, f.countVersions(bucket, ""))
-}

@@ -2,16 +2,17 @@ package index
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -23,23 +24,27 @@ type replayVariant struct {
 	cacheBytes int64
 	// maxGroupSize bounds the proposals of one Apply.
 	maxGroupSize int
+	// startedGroupCount groups are executed before the first of them is stored, and while it is.
+	startedGroupCount int
 }
 
 var replayVariants = map[string]replayVariant{
-	"defaults":               {},
-	"no row cache":           {tuning: Tuning{DisablesRowCache: true}},
-	"no key filter":          {tuning: Tuning{DisablesKeyFilter: true}},
-	"no blob filter":         {tuning: Tuning{DisablesBlobFilter: true}},
-	"no table reads":         {tuning: Tuning{DisablesTableReads: true}},
-	"frequent table reads":   {tuning: Tuning{DisablesRowCache: true, DisablesKeyFilter: true, KeyFilterStep: 3}},
-	"no prefetch":            {tuning: Tuning{DisablesPrefetch: true}},
-	"stored key filter":      {tuning: Tuning{minStoredKeyCount: 1}},
-	"small key filter steps": {tuning: Tuning{KeyFilterStep: 3}, maxGroupSize: 2},
-	"small caches":           {cacheBytes: 128 << 10},
-	"single proposals":       {maxGroupSize: 1},
-	"large groups":           {maxGroupSize: 1000},
+	"defaults":                  {},
+	"no row cache":              {tuning: Tuning{DisablesRowCache: true}},
+	"no blob filter":            {tuning: Tuning{DisablesBlobFilter: true}},
+	"no table reads":            {tuning: Tuning{DisablesTableReads: true}},
+	"frequent table reads":      {tuning: Tuning{DisablesRowCache: true, RecentKeyCount: 3}},
+	"no packing":                {tuning: Tuning{DisablesPacking: true}},
+	"no prefetch":               {tuning: Tuning{DisablesPrefetch: true}},
+	"few recent keys":           {tuning: Tuning{RecentKeyCount: 3}, maxGroupSize: 2},
+	"small caches":              {cacheBytes: 128 << 10},
+	"single proposals":          {maxGroupSize: 1},
+	"large groups":              {maxGroupSize: 1000},
+	"pipeline":                  {maxGroupSize: 2, startedGroupCount: 1},
+	"deep pipeline":             {maxGroupSize: 3, startedGroupCount: 5, tuning: Tuning{RecentKeyCount: 3}},
+	"pipeline without prefetch": {maxGroupSize: 2, startedGroupCount: 3, tuning: Tuning{DisablesPrefetch: true}},
 	"no cache or filter": {maxGroupSize: 1, tuning: Tuning{
-		DisablesRowCache: true, DisablesKeyFilter: true, DisablesBlobFilter: true, DisablesPrefetch: true,
+		DisablesRowCache: true, DisablesTableReads: true, DisablesBlobFilter: true, DisablesPrefetch: true,
 	}},
 }
 
@@ -80,6 +85,38 @@ func (f *fixture) listLoggedLookups() (lookups []indexquery.ResolveQuery) {
 	return lookups
 }
 
+// applyGroups applies the next groups of the fixture's log to replica, and compares their results.
+func (f *fixture) applyGroups(replica *Index, variant replayVariant) {
+	bounds := []int{int(replica.GetPosition().Index)}
+	for end := bounds[0]; end < len(f.log) && len(bounds) <= max(1, 2*variant.startedGroupCount); {
+		end = min(len(f.log), end+1+f.random.IntN(cmp.Or(variant.maxGroupSize, 12)))
+		bounds = append(bounds, end)
+	}
+	getGroup := func(group int) ([]model.Proposal, model.AppliedPosition) {
+		return f.log[bounds[group]:bounds[group+1]], model.AppliedPosition{Index: model.LogIndex(bounds[group+1])}
+	}
+	groupCount := len(bounds) - 1
+	for group := range min(groupCount, variant.startedGroupCount) {
+		require.NoError(f, replica.StartApply(getGroup(group)))
+	}
+	for group := range groupCount {
+		var workers errgroup.Group
+		workers.Go(func() error {
+			replica.Prefetch(f.log[bounds[group]:min(len(f.log), bounds[group+1]+8)])
+			return nil
+		})
+		if f.random.IntN(2) == 0 {
+			require.NoError(f, workers.Wait())
+		}
+		if next := group + variant.startedGroupCount; next > group && next < groupCount {
+			workers.Go(func() error { return replica.StartApply(getGroup(next)) })
+		}
+		results, err := replica.Apply(getGroup(group))
+		require.NoError(f, errors.Join(err, workers.Wait()))
+		require.Equal(f, f.results[bounds[group]:bounds[group+1]], results)
+	}
+}
+
 // replayWithFaults applies the fixture's log to a second index in random groups, with crashes,
 // flushes and installs between them. Neither a result nor the final state may differ.
 func (f *fixture) replayWithFaults(variant replayVariant) {
@@ -96,14 +133,7 @@ func (f *fixture) replayWithFaults(variant replayVariant) {
 	}
 	replica := openReplica()
 	for replica.GetPosition().Index < f.GetPosition().Index {
-		start := int(replica.GetPosition().Index)
-		end := min(len(f.log), start+1+f.random.IntN(cmp.Or(variant.maxGroupSize, 12)))
-		var prefetcher sync.WaitGroup
-		prefetcher.Go(func() { replica.Prefetch(f.log[start:min(len(f.log), end+3)]) })
-		results, err := replica.Apply(f.log[start:end], model.AppliedPosition{Index: model.LogIndex(end)})
-		prefetcher.Wait()
-		require.NoError(f, err)
-		require.Equal(f, f.results[start:end], results)
+		f.applyGroups(replica, variant)
 		switch f.random.IntN(8) {
 		case 0:
 			fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: f.random})

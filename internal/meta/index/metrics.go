@@ -1,11 +1,11 @@
 package index
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"photostore/internal/cluster/indexquery"
 )
 
 type metrics struct {
@@ -15,6 +15,7 @@ type metrics struct {
 	applyDuration     prometheus.Histogram
 	skippedTombstones prometheus.Counter
 	scannedVersions   prometheus.Counter
+	usage             *usageCollector
 }
 
 func registerMetrics(registerer prometheus.Registerer, index *Index) *metrics {
@@ -53,10 +54,26 @@ func registerMetrics(registerer prometheus.Registerer, index *Index) *metrics {
 			Help: "Up to when backup --follow could restore at its last report, or 0 without one.",
 		},
 		func() float64 { return float64(index.GetSettings().LastArchiveAt) / 1000 })
+	usage := &usageCollector{index: index, deletions: map[string]*bucketDeletions{}}
+	exportStaleLabelGauge := func(name, help string, getValue func(count int64, age time.Duration) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() (value float64) {
+			// A closed index reports zero.
+			_ = index.readView(func(v *view) {
+				labels, age := v.DescribeStaleLabels()
+				value = getValue(labels.Count, age)
+			})
+			return value
+		})
+	}
+	exportStaleLabelGauge("stale_labels", "Uploads whose blobs only copies hold, and which await their rewrite.",
+		func(count int64, _ time.Duration) float64 { return float64(count) })
+	exportStaleLabelGauge("stale_label_age_seconds", "How long the oldest of them has held a deleted key or attribute.",
+		func(_ int64, age time.Duration) float64 { return age.Seconds() })
 	if registerer != nil {
-		registerer.MustRegister(usageCollector{index})
+		registerer.MustRegister(usage)
 	}
 	return &metrics{
+		usage: usage,
 		commands: factory.NewCounter(prometheus.CounterOpts{
 			Name: prefix + "commands_total", Help: "Commands applied.",
 		}),
@@ -80,35 +97,12 @@ func registerMetrics(registerer prometheus.Registerer, index *Index) *metrics {
 	}
 }
 
-var (
-	bucketObjectsMetric = prometheus.NewDesc("photostore_bucket_objects",
-		"Versions in a bucket, by kind: current, noncurrent or delete_marker.", []string{"bucket", "kind"}, nil)
-	bucketBytesMetric = prometheus.NewDesc("photostore_bucket_bytes",
-		"Bytes of the versions in a bucket, by kind: current or noncurrent.", []string{"bucket", "kind"}, nil)
-)
-
-// usageCollector exports each bucket's usage, and nothing while that is unknown.
-type usageCollector struct{ index *Index }
-
-func (usageCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	descriptions <- bucketObjectsMetric
-	descriptions <- bucketBytesMetric
-}
-
-func (c usageCollector) Collect(samples chan<- prometheus.Metric) {
-	var buckets []indexquery.BucketUsage
-	if c.index.readView(func(v *view) { buckets, _ = v.ListUsage() }) != nil {
-		return
+func (m *metrics) recordTransaction(stored *transaction, storageTime time.Duration) {
+	m.applyDuration.Observe((stored.executionTime + storageTime).Seconds())
+	m.skippedTombstones.Add(float64(stored.tombstoneCount))
+	m.commands.Add(float64(stored.statistics.CommandCount))
+	for _, code := range stored.statistics.Rejections {
+		m.rejections.WithLabelValues(string(code)).Inc()
 	}
-	for _, bucket := range buckets {
-		exportSample := func(description *prometheus.Desc, kind string, value int64) {
-			samples <- prometheus.MustNewConstMetric(description,
-				prometheus.GaugeValue, float64(value), bucket.Name, kind)
-		}
-		exportSample(bucketObjectsMetric, "current", bucket.Objects)
-		exportSample(bucketObjectsMetric, "noncurrent", bucket.NoncurrentVersions)
-		exportSample(bucketObjectsMetric, "delete_marker", bucket.DeleteMarkers)
-		exportSample(bucketBytesMetric, "current", bucket.Bytes)
-		exportSample(bucketBytesMetric, "noncurrent", bucket.NoncurrentBytes)
-	}
+	m.usage.addDeletions(stored.statistics.Deletions)
 }

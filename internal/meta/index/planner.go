@@ -1,29 +1,30 @@
 package index
 
 import (
-	"slices"
+	"iter"
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/meta/index/maintenance"
+	"photostore/internal/meta/index/query"
 )
 
 // MaintenancePlanner runs a maintenance.Planner on the newest view, for one term of leadership. It is not safe
 // for concurrent use.
 type MaintenancePlanner struct {
-	index   *Index
-	planner maintenance.Planner
+	index *Index
+	maintenance.Planner
 }
 
 // NewMaintenancePlanner returns the MaintenancePlanner of a member that has just become the leader.
 func NewMaintenancePlanner(index *Index) *MaintenancePlanner {
-	planner := maintenance.Planner{SampleRowKeys: index.listFirstRowKeys, ErasureInterval: DefaultErasureInterval}
-	return &MaintenancePlanner{index: index, planner: planner}
+	planner := maintenance.Planner{ListSplitKeys: index.listSplitKeys, ErasureInterval: DefaultErasureInterval}
+	return &MaintenancePlanner{index: index, Planner: planner}
 }
 
 // SetErasureInterval replaces DefaultErasureInterval, which bounds the age of the recorded changes.
 func (p *MaintenancePlanner) SetErasureInterval(interval time.Duration) {
-	p.planner.ErasureInterval = interval
+	p.ErasureInterval = interval
 }
 
 // Plan returns the next bounded step of maintenance. The caller commits the commands as one batch
@@ -33,10 +34,11 @@ func (p *MaintenancePlanner) SetErasureInterval(interval time.Duration) {
 // elapsed is the monotonic time since leadership began, and now the wall clock.
 func (p *MaintenancePlanner) Plan(elapsed time.Duration, now time.Time) (commands []indexcmd.Command) {
 	err := p.index.readView(func(v *view) {
-		for _, step := range p.planner.PlanStep(&v.View, elapsed, now) {
+		p.ReadInParallel = v.scanInParallel
+		for _, step := range p.PlanStep(&v.View, elapsed, now) {
 			commands = append(commands, indexcmd.Command{Maintenance: step})
 		}
-		p.index.metrics.scannedVersions.Add(float64(p.planner.GetScannedCount()))
+		p.index.metrics.scannedVersions.Add(float64(p.GetScannedCount()))
 	})
 	if err != nil {
 		p.index.config.Logger.Error("plan maintenance", "error", err)
@@ -45,11 +47,14 @@ func (p *MaintenancePlanner) Plan(elapsed time.Duration, now time.Time) (command
 	return commands
 }
 
-// listFirstRowKeys returns the first key of each table file. The caller holds databaseLock.
-func (x *Index) listFirstRowKeys() (rowKeys [][]byte, err error) {
-	levels, err := x.database.SSTables()
-	for _, file := range slices.Concat(levels...) {
-		rowKeys = append(rowKeys, file.Smallest.UserKey)
-	}
-	return rowKeys, err
+// scanInParallel is readInParallel for long reads, on a bounded share of the cores.
+func (v *view) scanInParallel(count int, read func(*query.View, int)) {
+	v.RecordError(runWorkers(newWorkerSlots(), min(count, getScanWorkerCount()), count,
+		func(indexes iter.Seq[int]) error {
+			clone := v.clone()
+			for i := range indexes {
+				read(&clone.View, i)
+			}
+			return clone.close()
+		}))
 }

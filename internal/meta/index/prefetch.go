@@ -1,17 +1,61 @@
 package index
 
 import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/apply"
 	"photostore/internal/meta/index/rows"
 )
 
-// Prefetch loads the rows that proposals will replace into the row cache. It may run concurrently
-// with Apply. A storage error is left for Apply to meet and report.
+// maxPrefetchedTargetCount bounds the reads for which an execution may have to wait, unless one batch has more.
+const maxPrefetchedTargetCount = 1024
+
+// replacedRows has the row of rows.TableCurrent, or nil, for each target of a batch.
+type replacedRows struct {
+	currentRows []*rows.Version
+	// They are from a view at viewIndex, of the database that tracker belongs to.
+	viewIndex model.LogIndex
+	tracker   *tableTracker
+}
+
+// Prefetch reads the rows that proposals will replace, for their execution. It may run concurrently
+// with that. A storage error is left for the execution to meet and report.
 func (x *Index) Prefetch(proposals []model.Proposal) {
-	targets := joinTargets(x.decodeBatches(proposals))
-	_ = x.readView(func(v *view) { v.readTargets(targets) })
+	for len(proposals) > 0 && proposals[0].Index <= x.batchCache.getExecutedIndex() {
+		proposals = proposals[1:]
+	}
+	for batches := x.decodeBatches(proposals); len(batches) > 0; {
+		batchCount := 0
+		for targetCount := 0; batchCount < len(batches) && targetCount < maxPrefetchedTargetCount; batchCount++ {
+			targetCount += len(batches[batchCount].targets)
+		}
+		_ = x.readView(func(v *view) { v.prefetchBatches(batches[:batchCount], x.tableTracker) })
+		batches = batches[batchCount:]
+	}
+}
+
+// prefetchBatches skips the batches whose rows have been read, or are being read.
+func (v *view) prefetchBatches(batches []*sharedBatch, tracker *tableTracker) {
+	var claimed []*sharedBatch
+	for _, batch := range batches {
+		if !batch.isClaimed.Swap(true) {
+			claimed = append(claimed, batch)
+		}
+	}
+	currentRows := v.readTargets(joinTargets(claimed))
+	for _, batch := range claimed {
+		if targetCount := len(batch.targets); v.Err() == nil {
+			batch.prefetched <- replacedRows{currentRows[:targetCount], v.Position.Index, tracker}
+			currentRows = currentRows[targetCount:]
+		}
+		close(batch.prefetched)
+	}
 }
 
 // commandTarget is the key that a command changes, and the version that it selects.
@@ -48,14 +92,23 @@ func joinTargets(batches []*sharedBatch) (targets []commandTarget) {
 // version that is selected, which leaves its block in the cache.
 func (v *view) readTargets(targets []commandTarget) []*rows.Version {
 	currentRows := make([]*rows.Version, len(targets))
+	var mutex sync.Mutex
 	var misses []int
-	for i, target := range targets {
-		row, isCached := v.findCachedCurrent(target.key)
-		currentRows[i] = row
-		if !isCached || target.version != model.LatestVersion {
-			misses = append(misses, i)
+	runInChunks(len(targets), func(start, end int) {
+		reader := v.clone()
+		var chunkMisses []int
+		for i := start; i < end; i++ {
+			var isCached bool
+			currentRows[i], isCached = reader.findCachedCurrent(targets[i].key, true)
+			if !isCached || targets[i].version != model.LatestVersion {
+				chunkMisses = append(chunkMisses, i)
+			}
 		}
-	}
+		mutex.Lock()
+		defer mutex.Unlock()
+		misses = append(misses, chunkMisses...)
+		v.RecordError(reader.close())
+	})
 	v.readInParallel(newWorkerSlots(), len(misses), func(reader *view, missIndex int) {
 		i := misses[missIndex]
 		key, version := targets[i].key, targets[i].version
@@ -67,12 +120,36 @@ func (v *view) readTargets(targets []commandTarget) []*rows.Version {
 	return currentRows
 }
 
-// readReplacedRows returns the row of rows.TableCurrent, or nil, for each key that the batches change.
-func (v *view) readReplacedRows(batches []*sharedBatch) map[indexcmd.ObjectKey]*rows.Version {
-	targets := joinTargets(batches)
-	storedRows := make(map[indexcmd.ObjectKey]*rows.Version, len(targets))
-	for i, row := range v.readTargets(targets) {
-		storedRows[targets[i].key] = row
+// readReplacedRows returns the row of rows.TableCurrent, or nil, for each key that the batches change. It takes a
+// prefetched row unless the key may have been written since.
+func (v *view) readReplacedRows(batches []*sharedBatch, tracker *tableTracker) map[indexcmd.ObjectKey]*rows.Version {
+	targetCount := 0
+	for _, batch := range batches {
+		targetCount += len(batch.targets)
+	}
+	storedRows := make(map[indexcmd.ObjectKey]*rows.Version, targetCount)
+	var unread []commandTarget
+	for _, batch := range batches {
+		if !batch.isClaimed.Swap(true) {
+			close(batch.prefetched)
+		}
+		prefetched := <-batch.prefetched
+		// The prefetch may have had a newer view. Its additional writes are those of the predecessors.
+		if prefetched.tracker != tracker || !v.pinned.tables.hasKeysSince(prefetched.viewIndex) {
+			unread = append(unread, batch.targets...)
+			continue
+		}
+		for i, target := range batch.targets {
+			v.buffer = rows.TableCurrent.AppendObjectKey(v.buffer[:0], target.key)
+			if v.pinned.tables.isFlushed(v.buffer) {
+				storedRows[target.key] = prefetched.currentRows[i]
+			} else {
+				unread = append(unread, target)
+			}
+		}
+	}
+	for i, row := range v.readTargets(unread) {
+		storedRows[unread[i].key] = row
 	}
 	return storedRows
 }
@@ -101,14 +178,77 @@ func (v *view) findAbsentBlobs(batches []*sharedBatch, caches *apply.Caches) map
 	return absentBlobs
 }
 
-// prefetchRows reads, in parallel, the rows that the commands are certain to need: the version
-// that each one replaces, and the row that would show its blob to be a duplicate. Applying is
+// findUnchangedScopes looks for the signed changes that could refuse each late command of the batches. A backlog or a
+// client's wrong clock makes every command late, and no Bloom filter covers these reads.
+func (v *view) findUnchangedScopes(batches []*sharedBatch, t *apply.Transaction) map[rows.PeriodScope]uint32 {
+	earliestDates := map[rows.PeriodScope]uint32{}
+	previous, current := t.GetAttemptPeriods()
+	for _, batch := range batches {
+		for i := range batch.decoded.Commands {
+			attempt := batch.decoded.Commands[i].Attempt
+			if attempt == nil || attempt.Lateness == nil {
+				continue
+			}
+			for _, scope := range attempt.Lateness.Scopes {
+				for period := previous; period <= current; period++ {
+					key := rows.PeriodScope{Period: period, Scope: scope}
+					if date, isListed := earliestDates[key]; !isListed || attempt.SignedAt < date {
+						earliestDates[key] = attempt.SignedAt
+					}
+				}
+			}
+		}
+	}
+	scopes := slices.Collect(maps.Keys(earliestDates))
+	isChanged := make([]bool, len(scopes))
+	v.readInParallel(newWorkerSlots(), len(scopes), func(reader *view, i int) {
+		isChanged[i] = reader.HasSignedChange(scopes[i], earliestDates[scopes[i]])
+	})
+	for i, scope := range scopes {
+		if isChanged[i] {
+			delete(earliestDates, scope)
+		}
+	}
+	return earliestDates
+}
+
+// prefetchRows reads, in parallel, the rows that the commands are certain to need: the version that each one replaces,
+// the row that would show its blob to be a duplicate, and those that would supersede a late one. Applying is
 // serial, and would otherwise wait for the disk once for each.
-func (x *Index) prefetchRows(t *apply.Transaction, batches []*sharedBatch) {
+func (x *Index) prefetchRows(t *apply.Transaction, batches []*sharedBatch, predecessors []*writeSet) {
 	if x.config.Tuning.DisablesPrefetch {
 		return
 	}
 	opened := x.openView()
-	t.CurrentRows, t.AbsentBlobs = opened.readReplacedRows(batches), opened.findAbsentBlobs(batches, x.applyCaches)
+	t.CurrentRows = opened.readReplacedRows(batches, x.tableTracker)
+	t.AbsentBlobs = opened.findAbsentBlobs(batches, x.applyCaches)
+	t.UnchangedScopes = opened.findUnchangedScopes(batches, t)
 	t.RecordError(opened.close())
+	for _, predecessor := range predecessors {
+		updatePrefetchedRows(t, predecessor)
+	}
+}
+
+// updatePrefetchedRows repeats the writes of a predecessor, which the view may lack. No transaction deletes a range of
+// the first two tables, and such a deletion in the third leaves each unchanged scope empty.
+func updatePrefetchedRows(t *apply.Transaction, predecessor *writeSet) {
+	for write := range predecessor.scanTable(rows.TableCurrent) {
+		bucket, name := model.BucketID(rows.DecodeNumber(write.key)), write.key[rows.NumberKeySize:]
+		// A conversion inside the index expression allocates nothing.
+		if _, isNeeded := t.CurrentRows[indexcmd.ObjectKey{Bucket: bucket, Key: string(name)}]; !isNeeded {
+			continue
+		}
+		target := rows.DecodeObjectKey(write.key)
+		if t.CurrentRows[target] = nil; write.kind == pebble.InternalKeyKindSet {
+			t.CurrentRows[target] = t.DecodeVersion(target.Key, write.value, rows.TableCurrent)
+		}
+	}
+	for write := range predecessor.scanTable(rows.TableBlob) {
+		delete(t.AbsentBlobs, rows.DecodeBlobID(write.key))
+	}
+	for write := range predecessor.scanTable(rows.TableSignedChange) {
+		if write.kind == pebble.InternalKeyKindSet {
+			delete(t.UnchangedScopes, rows.DecodePeriodScope(write.key))
+		}
+	}
 }

@@ -220,7 +220,7 @@ func TestIndexMatchesTheReference(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			runWorkload(t, seed).replayWithFaults(replayVariants["stored key filter"])
+			runWorkload(t, seed).replayWithFaults(replayVariants["defaults"])
 		})
 	}
 }

@@ -18,7 +18,8 @@ func (x *Index) Read(queries []indexquery.Query) ([]indexquery.QueryResult, inde
 	var described indexquery.State
 	err := x.readView(func(v *view) {
 		described = v.BuildWireState()
-		v.answerQueries(x.lookupSlots, results, func(i int) indexquery.Query { return queries[i] })
+		v.answerQueries(x.lookupSlots, queries, results)
+		x.addManifestSplits(v, queries, results)
 		x.metrics.skippedTombstones.Add(float64(v.source.tombstoneCount))
 	})
 	if err != nil {
@@ -30,20 +31,18 @@ func (x *Index) Read(queries []indexquery.Query) ([]indexquery.QueryResult, inde
 
 // answerQueries fills each result with the answer to the query of the same index. The lookups that
 // miss the row cache are read last, in parallel.
-func (v *view) answerQueries(
-	slots *semaphore.Weighted, results []indexquery.QueryResult, getQuery func(int) indexquery.Query,
-) {
+func (v *view) answerQueries(slots *semaphore.Weighted, queries []indexquery.Query, results []indexquery.QueryResult) {
 	var misses []int
 	for i := range results {
-		query := getQuery(i)
+		query := queries[i]
 		if err := v.Answer(&query, &results[i]); err != nil {
 			results[i] = indexquery.QueryResult{Error: model.ClassifyError(err)}
-		} else if query.Resolve != nil && !v.resolveCachedObject(query.Resolve, &results[i]) {
+		} else if query.Resolve != nil && !v.resolveCachedObject(query.Resolve, &results[i], false) {
 			misses = append(misses, i)
 		}
 	}
 	v.readInParallel(slots, len(misses), func(reader *view, i int) {
-		results[misses[i]].Object = reader.loadObject(getQuery(misses[i]).Resolve)
+		results[misses[i]].Object = reader.loadObject(queries[misses[i]].Resolve)
 	})
 }
 
@@ -55,33 +54,46 @@ func (x *Index) LookUp(
 	lookups []indexquery.ResolveQuery,
 ) ([]indexquery.ResolveResult, indexquery.State, model.AppliedPosition, error) {
 	return x.answerLookups(lookups, x.useDatabase, func(v *view, results []indexquery.ResolveResult) error {
-		answers := make([]indexquery.QueryResult, len(lookups))
-		v.answerQueries(x.lookupSlots, answers, func(i int) indexquery.Query {
-			return indexquery.Query{Resolve: &lookups[i]}
-		})
-		for i := range answers {
-			results[i] = answers[i].GetResolveResult()
+		var misses []int
+		for i := range lookups {
+			if !v.answerCachedLookup(&lookups[i], &results[i], false) {
+				misses = append(misses, i)
+			}
 		}
+		v.readInParallel(x.lookupSlots, len(misses), func(reader *view, i int) {
+			results[misses[i]].Object = reader.loadObject(&lookups[misses[i]])
+		})
 		return nil
 	})
 }
 
 // LookUpCached is LookUp for a goroutine that must not block. It fails with ErrNotCached at the first
-// lookup that the key filter and the row cache cannot answer.
+// lookup that the row cache and the Bloom filters cannot answer.
 func (x *Index) LookUpCached(
 	lookups []indexquery.ResolveQuery,
 ) ([]indexquery.ResolveResult, indexquery.State, model.AppliedPosition, error) {
 	return x.answerLookups(lookups, x.tryUseDatabase, func(v *view, results []indexquery.ResolveResult) error {
 		for i := range lookups {
-			var answer indexquery.QueryResult
-			err := v.Answer(&indexquery.Query{Resolve: &lookups[i]}, &answer)
-			if err != nil || !v.resolveCachedObject(&lookups[i], &answer) {
+			if !v.answerCachedLookup(&lookups[i], &results[i], true) {
 				return ErrNotCached
 			}
-			results[i] = answer.GetResolveResult()
 		}
 		return nil
 	})
+}
+
+// answerCachedLookup sets result and returns true, unless its object needs loadObject.
+func (v *view) answerCachedLookup(
+	lookup *indexquery.ResolveQuery, result *indexquery.ResolveResult, usesFilters bool,
+) bool {
+	var answer indexquery.QueryResult
+	if err := v.Answer(&indexquery.Query{Resolve: lookup}, &answer); err != nil {
+		*result = indexquery.ResolveResult{Error: model.ClassifyError(err)}
+		return true
+	}
+	isComplete := v.resolveCachedObject(lookup, &answer, usesFilters)
+	*result = answer.GetResolveResult()
+	return isComplete
 }
 
 // tryUseDatabase is useDatabase, except that it does not wait for an installation.
@@ -118,15 +130,18 @@ func (x *Index) answerLookups(
 	return results, viewed.BuildWireState(), viewed.Position, nil
 }
 
-// resolveCachedObject sets the object of result and returns true, unless that needs loadObject.
-func (v *view) resolveCachedObject(query *indexquery.ResolveQuery, result *indexquery.QueryResult) bool {
+// resolveCachedObject sets the object of result and returns true, unless that needs loadObject. Most lookups
+// name a key that exists, so only a caller that will not call loadObject sets usesFilters.
+func (v *view) resolveCachedObject(
+	query *indexquery.ResolveQuery, result *indexquery.QueryResult, usesFilters bool,
+) bool {
 	bucket := v.BucketsByName[query.Bucket]
 	if bucket == nil || query.Key == "" {
 		return true
 	}
 	target := indexcmd.ObjectKey{Bucket: bucket.ID, Key: query.Key}
 	result.OvertakenUploads = v.AppendEditedUploads(nil, func(other indexcmd.ObjectKey) bool { return other == target })
-	current, isCached := v.findCachedCurrent(target)
+	current, isCached := v.findCachedCurrent(target, usesFilters)
 	isSelected := current != nil && query.Version == model.LatestVersion
 	if !isCached || (!isSelected && bucket.Versioning != model.VersioningOff) {
 		return false

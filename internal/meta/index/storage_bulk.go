@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"runtime"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
@@ -19,7 +20,7 @@ import (
 )
 
 // rowsPerBulkFile gives files of about the size that compactions write into the last level.
-const rowsPerBulkFile = 1 << 18
+const rowsPerBulkFile = 200_000
 
 // BulkSource describes single-blob objects. Its functions are called concurrently.
 type BulkSource struct {
@@ -44,9 +45,6 @@ func BulkLoad(members []*Index, source BulkSource) error {
 	}
 	bucket := model.BucketID(source.Count + 1)
 	digests := make([]model.Digest, first.GetMap().GetPartitionCount())
-	capacity := first.computeFilterCapacity(int64(source.Count))
-	filter := first.newKeyFilter(capacity, first.computeFilterWordCount(capacity))
-	defer filter.discard()
 	var writers errgroup.Group
 	writers.SetLimit(runtime.GOMAXPROCS(0))
 	writers.Go(func() error {
@@ -62,7 +60,9 @@ func BulkLoad(members []*Index, source BulkSource) error {
 			func(position int) (key, value []byte) {
 				row := rows.Version{Object: source.GetObject(position), WrittenIndex: 1}
 				key = rows.TableCurrent.EncodeObjectKey(indexcmd.ObjectKey{Bucket: bucket, Key: row.Key})
-				filter.addKey(hashKey(key))
+				if first.isPacking.Load() {
+					return key, appendStoredVersion(nil, key, row.Encode())
+				}
 				return key, row.Encode()
 			},
 			func(position int) (key, value []byte) {
@@ -81,7 +81,7 @@ func BulkLoad(members []*Index, source BulkSource) error {
 		return err
 	}
 	for _, member := range members {
-		if err := member.ingestBulkFiles(paths, source, digests, filter); err != nil {
+		if err := member.ingestBulkFiles(paths, source, digests); err != nil {
 			return err
 		}
 	}
@@ -98,9 +98,15 @@ func (x *Index) writeBulkFile(path string, start, end int, encodeRow func(int) (
 	if err != nil {
 		return err
 	}
-	options := buildOptions(&x.config, x.cache.Cache)
+	options := x.buildWritingOptions()
 	options.EnsureDefaults()
 	writerOptions := options.MakeWriterOptions(len(options.Levels)-1, x.database.TableFormat())
+	if !x.isPacking.Load() {
+		// The tables are then those that release 0.4.0 writes, for a comparison with it.
+		const formerBlockBytes = 4 << 10
+		writerOptions.BlockSize, writerOptions.Compression = formerBlockBytes, block.MinLZCompression
+		writerOptions.IndexBlockSize, writerOptions.FilterPolicy = formerBlockBytes, nil
+	}
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
 	for position := start; position < end && err == nil; position++ {
 		err = writer.Set(encodeRow(position))
@@ -108,24 +114,40 @@ func (x *Index) writeBulkFile(path string, start, end int, encodeRow func(int) (
 	return errors.Join(err, writer.Close())
 }
 
-func (x *Index) ingestBulkFiles(paths []string, source BulkSource, digests []model.Digest, filter *keyFilter) error {
+func (x *Index) ingestBulkFiles(paths []string, source BulkSource, digests []model.Digest) error {
 	// Ingest consumes its files, so it gets links.
 	links := make([]string, len(paths))
+	var indexBytes int64
 	for i, path := range paths {
+		info, err := x.config.FS.Stat(path)
+		if err != nil {
+			return err
+		}
+		indexBytes += info.Size()
 		links[i] = path + ".link"
 		if err := x.config.FS.Link(path, links[i]); err != nil {
 			return err
 		}
 	}
-	if err := x.database.Ingest(context.Background(), links); err != nil {
+	if err := x.ingestIntoLastLevel(links); err != nil {
 		return err
 	}
 	x.tableTracker.recentKeys = []*recentKeys{{lastIndex: x.GetPosition().Index}}
-	x.keyFilters.discard()
-	x.keyFilters.current = filter
-	x.keyFilters.store.limiter.SetLimit(rate.Inf)
 	err := x.runTransaction(x.GetPosition(), func(t *apply.Transaction) {
-		t.RecordBulkLoad(source.Bucket, source.Count, source.Generation, digests)
+		t.RecordBulkLoad(source.Bucket, source.Count, source.Generation, digests, indexBytes)
 	})
 	return errors.Join(err, x.Sync())
+}
+
+// ingestIntoLastLevel removes the existing rows for the time of the ingestion. Pebble would otherwise put the files
+// above the tables that span them, and compact them during the measurement.
+func (x *Index) ingestIntoLastLevel(paths []string) error {
+	ctx, lower, upper := context.Background(), []byte{0}, []byte{0xff}
+	reader, existingRows := newRowReader(x.database), x.database.NewBatch()
+	for key, value := range reader.ScanRange(lower, upper) {
+		reader.RecordError(existingRows.Set(key, value, nil))
+	}
+	return errors.Join(reader.Close(), x.database.DeleteRange(lower, upper, pebble.NoSync),
+		x.database.Compact(ctx, lower, upper, false), x.database.Ingest(ctx, paths),
+		existingRows.Commit(pebble.NoSync), existingRows.Close())
 }

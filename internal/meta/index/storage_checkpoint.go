@@ -1,8 +1,6 @@
 package index
 
 import (
-	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -12,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
-	"github.com/minio/crc64nvme"
 
 	"photostore/internal/base/fsync"
 	"photostore/internal/base/pebblecheck"
@@ -113,7 +110,8 @@ func openDatabase(directory string, options *pebble.Options) (*pebble.DB, *pebbl
 
 // switchDatabase opens and loads a database, makes it the durable choice, and removes all others.
 func (x *Index) switchDatabase(name string, mustExist bool) error {
-	options := buildOptions(&x.config, x.cache.Cache)
+	x.isPacking.Store(false)
+	options := x.buildWritingOptions()
 	options.ErrorIfNotExists = mustExist
 	directory := x.config.FS.PathJoin(x.config.Directory, name)
 	x.eraser = pebblewipe.Configure(options, directory)
@@ -127,7 +125,7 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 	loaded := rows.LoadState(reader)
 	if reader.Err() == nil {
 		x.applyCaches = apply.LoadCaches(reader, &loaded.Header, x.config.getBlobFilterBytes())
-		x.loadKeyFilter(reader)
+		reader.RecordError(removeStoredKeyFilter(database))
 	}
 	if err := reader.Close(); err != nil {
 		return err
@@ -170,12 +168,12 @@ func (x *Index) removeOtherDatabases() error {
 }
 
 func (x *Index) closeDatabase() (err error) {
-	x.keyFilters.discard()
 	err = errors.Join(x.tableTracker.close(), x.pinnedRows.release())
 	if x.database != nil {
 		err = errors.Join(err, x.database.Close())
 	}
 	x.database, x.pinnedRows, x.tableTracker = nil, nil, nil
+	x.transactions.clear()
 	return err
 }
 
@@ -249,42 +247,4 @@ func (x *Index) StartLineage(position model.AppliedPosition, kind model.RestoreK
 		return err
 	}
 	return x.Sync()
-}
-
-// PrepareChecksum implements consensus.StateMachine. The checksum covers every replicated row.
-func (x *Index) PrepareChecksum() func(ctx context.Context) (uint64, error) {
-	// A snapshot, unlike an iterator, lets compactions release files during a long scan.
-	var snapshot *pebble.Snapshot
-	err := x.useDatabase(func() error {
-		snapshot = x.database.NewSnapshot()
-		return nil
-	})
-	return func(ctx context.Context) (uint64, error) {
-		if err != nil {
-			return 0, err
-		}
-		checksum, err := computeChecksum(ctx, newRowReader(snapshot))
-		return checksum, errors.Join(err, snapshot.Close())
-	}
-}
-
-func computeChecksum(ctx context.Context, reader *rows.Reader) (uint64, error) {
-	const bytesPerIterator = 1 << 20
-	var checksum uint64
-	var chunk []byte
-	for next := []byte{0}; next != nil && reader.Err() == nil; {
-		reader.RecordError(ctx.Err())
-		lower := next
-		next, chunk = nil, chunk[:0]
-		for key, value := range reader.ScanRange(lower, rows.FirstLocalTable.EncodePrefix()) {
-			chunk = append(binary.AppendUvarint(chunk, uint64(len(key))), key...)
-			chunk = append(binary.AppendUvarint(chunk, uint64(len(value))), value...)
-			if len(chunk) >= bytesPerIterator {
-				next = rows.ComputeSuccessor(key)
-				break
-			}
-		}
-		checksum = crc64nvme.Update(checksum, chunk)
-	}
-	return checksum, reader.Close()
 }

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
 )
 
 // compactionBlockingFS blocks the output of compactions until unblock is closed.
@@ -62,4 +66,19 @@ func TestRestartCompactsIfWritesWouldStop(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, database.Flush())
 	require.NoError(t, database.Close())
+}
+
+// Pebble compacts level 0 by the number of tables that span one key.
+func TestFlushedTablesOfTheChainShareAKey(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	require.NoError(t, f.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	f.requireCommit(f.buildPut(bucket, "a"))
+	require.NoError(t, f.database.Flush())
+	levels, err := f.database.SSTables()
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(levels[0], func(table pebble.SSTableInfo) bool {
+		return bytes.Equal(table.Smallest.UserKey, chainKeyPrefix)
+	}))
 }

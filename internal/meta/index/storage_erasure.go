@@ -32,13 +32,14 @@ func (x *Index) EraseDeletedRows(ctx context.Context, cursor pebblewipe.Cursor) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	x.cancelErasure.Store(&cancel)
+	x.cancelGapWatch()
 	err := x.useDatabase(func() (err error) {
 		if cursor, err = x.eraser.RunStep(ctx, x.database, cursor); err != nil {
 			return err
 		}
 		// The newest view pins the replaced tables, and a member that is cut off publishes no other.
-		x.transactionLock.Lock()
-		defer x.transactionLock.Unlock()
+		x.storageLock.Lock()
+		defer x.storageLock.Unlock()
 		return x.publishView(x.state.Load())
 	})
 	return cursor, err

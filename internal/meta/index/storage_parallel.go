@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"photostore/internal/base/stack"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	minWorkerSlotCount = 24
 	// readsPerWorker is the number of reads that share the cost of a goroutine and its iterator.
 	readsPerWorker = 4
+	// rowsPerChunk is the same for work in memory, which takes about a microsecond for each row.
+	rowsPerChunk = 128
 )
 
 func getWorkerSlotCount() int { return max(minWorkerSlotCount, runtime.GOMAXPROCS(0)*3/2) }
@@ -41,9 +45,29 @@ func runWorkers(slots *semaphore.Weighted, workerCount, itemCount int, work func
 	_ = slots.Acquire(context.Background(), 1) // Only the context can make it fail.
 	var workers errgroup.Group
 	for startedCount := 1; startedCount < workerCount && slots.TryAcquire(1); startedCount++ {
-		workers.Go(runWorker)
+		workers.Go(func() error {
+			stack.Grow()
+			return runWorker()
+		})
 	}
 	return errors.Join(runWorker(), workers.Wait())
+}
+
+// runInChunks calls work for consecutive ranges of the indexes below rowCount, concurrently if there are many.
+func runInChunks(rowCount int, work func(start, end int)) {
+	chunkCount := rowCount / rowsPerChunk
+	if chunkCount < 2 {
+		work(0, rowCount)
+		return
+	}
+	workerCount := min(chunkCount, runtime.GOMAXPROCS(0)/2)
+	// No worker returns an error.
+	_ = runWorkers(newWorkerSlots(), workerCount, chunkCount, func(chunks iter.Seq[int]) error {
+		for chunk := range chunks {
+			work(chunk*rowCount/chunkCount, (chunk+1)*rowCount/chunkCount)
+		}
+		return nil
+	})
 }
 
 // readInParallel calls read for each index below readCount, with a clone of v.

@@ -8,6 +8,7 @@ import (
 
 // pebbleSource implements rows.Source.
 type pebbleSource struct {
+	valueUnpacker
 	createIterator func(*pebble.IterOptions) (*pebble.Iterator, error)
 	// pointIterator serves Get. It is created on first use.
 	pointIterator *pebble.Iterator
@@ -40,7 +41,10 @@ func (s *pebbleSource) Get(key []byte) (value []byte, err error) {
 	if !s.pointIterator.SeekPrefixGE(key) {
 		return nil, s.pointIterator.Error()
 	}
-	return s.pointIterator.ValueAndErr()
+	if value, err = s.pointIterator.ValueAndErr(); err != nil {
+		return nil, err
+	}
+	return s.unpackValue(key, value)
 }
 
 func (s *pebbleSource) OpenIterator(lower, upper []byte) (rows.Iterator, error) {
@@ -67,6 +71,15 @@ func (s *pebbleSource) Close() (err error) {
 // pebbleIterator implements rows.Iterator.
 type pebbleIterator struct {
 	*pebble.Iterator
+	valueUnpacker
 	source     *pebbleSource
 	upperBound []byte
+}
+
+func (i *pebbleIterator) ValueAndErr() ([]byte, error) {
+	stored, err := i.Iterator.ValueAndErr()
+	if err != nil {
+		return nil, err
+	}
+	return i.unpackValue(i.Key(), stored)
 }

@@ -14,7 +14,7 @@ import (
 func TestTablesGiveEachViewItsOwnRows(t *testing.T) {
 	t.Parallel()
 	const keyCount, stepCount = 40, 400
-	config := Config{FS: vfs.NewMem(), CacheBytes: testCacheBytes, Tuning: Tuning{KeyFilterStep: 3}}
+	config := Config{FS: vfs.NewMem(), CacheBytes: testCacheBytes, Tuning: Tuning{RecentKeyCount: 3}}
 	f := initializeFixture(t, openConfiguredIndex(t, config), 1, testPartitionCount, model.NewestFormat)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	knownCount := 0
@@ -22,9 +22,12 @@ func TestTablesGiveEachViewItsOwnRows(t *testing.T) {
 		for number := range keyCount {
 			key := rows.TableCurrent.EncodeObjectKey(indexcmd.ObjectKey{Bucket: bucket, Key: formatKey(number)})
 			if value, isKnown := v.pinned.tables.appendRow(nil, key); isKnown {
+				value, err := new(valueUnpacker).unpackValue(key, value)
+				require.NoError(t, err)
 				require.Equal(t, v.Get(key), value, "key %d at log index %d", number, v.Position.Index)
 				knownCount++
 			}
+			require.True(t, v.Get(key) == nil || v.pinned.tables.mayContain(key), "key %d", number)
 		}
 		require.NoError(t, v.close())
 	}

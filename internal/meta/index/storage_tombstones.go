@@ -29,6 +29,7 @@ var listedTables = []rows.Table{rows.TableCurrent, rows.TableHistory, rows.Table
 // Pebble keeps a tombstone for a deleted row until a compaction takes it to the last level, and an
 // iterator steps over each one. A listing that meets many therefore has its span compacted in the
 // background. The span holds more dead rows than live ones, so the work is bounded by the garbage.
+// A span without live rows needs no compaction: see storage_gaps.go.
 
 func (i *pebbleIterator) CheckTombstones(start []byte, rowCount int) int {
 	tombstoneCount := i.Stats().ForwardStepCount[pebble.InternalIterCall] - rowCount
@@ -125,6 +126,9 @@ func (s *deletionSampler) takeSample() (rowKey []byte) {
 // compactAroundDeletion works for at most a fifth of the time, because each compaction flushes the memtable.
 func (x *Index) compactAroundDeletion(rowKey []byte) {
 	start := time.Now()
+	if err := x.coverGap(rowKey); err != nil {
+		x.config.Logger.Debug("cover deleted rows with a range deletion", "error", err)
+	}
 	var lower, upper []byte
 	if x.readView(func(v *view) { lower, upper = v.findTombstoneRun(rowKey) }) == nil && lower != nil {
 		x.runCompaction(lower, upper)
@@ -132,30 +136,38 @@ func (x *Index) compactAroundDeletion(rowKey []byte) {
 	time.Sleep(compactionPauseFactor * time.Since(start))
 }
 
-// findTombstoneRun returns the span of a page to each side of rowKey, or nil if it has few tombstones.
-func (v *view) findTombstoneRun(rowKey []byte) (lower, upper []byte) {
-	lower = rowKey[:rows.NumberKeySize]
-	upper = rows.ComputePrefixEnd(lower)
-	iterator, err := v.pinned.createIterator(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+// iterateBucket runs iterate on the rows of the table and bucket of rowKey. It returns the iterator's steps, which
+// include tombstones and overwritten rows, unless a range deletion covers them.
+func (v *view) iterateBucket(rowKey []byte, iterate func(*pebble.Iterator)) (stepCount int) {
+	prefix := rowKey[:rows.NumberKeySize]
+	iterator, err := v.pinned.createIterator(
+		&pebble.IterOptions{LowerBound: prefix, UpperBound: rows.ComputePrefixEnd(prefix)})
 	if err != nil {
 		v.RecordError(err)
-		return nil, nil
+		return 0
 	}
-	defer func() { v.RecordError(iterator.Close()) }()
-	skipPage := func(isValid bool, step func() bool, bound []byte) []byte {
-		for rowCount := 0; isValid && rowCount < model.MaxListCount; rowCount++ {
-			isValid = step()
-		}
-		if isValid {
-			return slices.Clone(iterator.Key())
-		}
-		return bound
-	}
-	lower = skipPage(iterator.SeekLT(rowKey), iterator.Prev, lower)
-	upper = skipPage(iterator.SeekGE(rowKey), iterator.Next, upper)
+	iterate(iterator)
 	statistics := iterator.Stats()
-	stepCount := statistics.ForwardStepCount[pebble.InternalIterCall] +
-		statistics.ReverseStepCount[pebble.InternalIterCall]
+	v.RecordError(iterator.Close())
+	return statistics.ForwardStepCount[pebble.InternalIterCall] + statistics.ReverseStepCount[pebble.InternalIterCall]
+}
+
+// findTombstoneRun returns the span of a page to each side of rowKey, or nil if it has few tombstones.
+func (v *view) findTombstoneRun(rowKey []byte) (lower, upper []byte) {
+	stepCount := v.iterateBucket(rowKey, func(iterator *pebble.Iterator) {
+		skipPage := func(isValid bool, step func() bool, bound []byte) []byte {
+			for rowCount := 0; isValid && rowCount < model.MaxListCount; rowCount++ {
+				isValid = step()
+			}
+			if isValid {
+				return slices.Clone(iterator.Key())
+			}
+			return bound
+		}
+		prefix := rowKey[:rows.NumberKeySize]
+		lower = skipPage(iterator.SeekLT(rowKey), iterator.Prev, prefix)
+		upper = skipPage(iterator.SeekGE(rowKey), iterator.Next, rows.ComputePrefixEnd(prefix))
+	})
 	if stepCount <= maxStepsPerSpan {
 		return nil, nil
 	}

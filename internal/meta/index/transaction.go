@@ -3,6 +3,8 @@ package index
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,82 +14,182 @@ import (
 	"photostore/internal/meta/index/rows"
 )
 
-// Apply implements consensus.StateMachine. A proposal is an encoded indexcmd.Batch, and its result an
-// encoded indexcmd.BatchResult.
-func (x *Index) Apply(proposals []model.Proposal, position model.AppliedPosition) ([][]byte, error) {
-	start := time.Now()
-	results := make([][]byte, len(proposals))
-	err := x.runTransaction(position, func(t *apply.Transaction) {
+// A transaction has two stages, which take about the same time. Each is serial, but the first stage of one
+// transaction may overlap the second stage of earlier ones.
+//
+//  1. Execution runs the commands under Index.executionLock. It changes only Index.applyCaches.
+//  2. Storage commits the writes to Pebble under Index.storageLock, and publishes a view.
+//
+// Execution reads the database through the writes of all its predecessors that were not stored when it began. One of
+// them may be stored meanwhile. That changes no read, because repeating its writes changes no row.
+
+// transaction is the immutable outcome of an execution.
+type transaction struct {
+	state  *rows.State
+	writes *writeSet
+	// results has an element for each proposal.
+	results        [][]byte
+	statistics     apply.Statistics
+	tombstoneCount int
+	executionTime  time.Duration
+}
+
+// transactionQueue holds the executed transactions in order. It is safe for concurrent use.
+type transactionQueue struct {
+	mutex        sync.Mutex
+	transactions []*transaction
+	// The first storedCount are in the newest view. The execution in progress may still read their writes.
+	storedCount int
+}
+
+// listUnstored releases the stored transactions, so only the start of an execution calls it.
+func (q *transactionQueue) listUnstored() []*transaction {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, stored := range q.transactions[:q.storedCount] {
+		stored.writes.release()
+	}
+	q.transactions, q.storedCount = slices.Delete(q.transactions, 0, q.storedCount), 0
+	return slices.Clone(q.transactions)
+}
+
+func (q *transactionQueue) push(executed *transaction) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.transactions = append(q.transactions, executed)
+}
+
+// findNext returns the oldest transaction that is not stored, or nil.
+func (q *transactionQueue) findNext() *transaction {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.storedCount == len(q.transactions) {
+		return nil
+	}
+	return q.transactions[q.storedCount]
+}
+
+func (q *transactionQueue) markNextStored() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.storedCount++
+}
+
+func (q *transactionQueue) clear() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.transactions, q.storedCount = nil, 0
+}
+
+// StartApply implements consensus.StateMachine. It is the execution.
+func (x *Index) StartApply(proposals []model.Proposal, position model.AppliedPosition) error {
+	return x.executeTransaction(position, func(t *apply.Transaction, predecessors []*writeSet) [][]byte {
 		batches := x.decodeBatches(proposals)
 		x.batchCache.dropBatches(position.Index)
-		x.prefetchRows(t, batches)
+		x.prefetchRows(t, batches, predecessors)
+		results := make([][]byte, len(proposals))
 		for i, batch := range batches {
 			results[i] = t.ApplyProposal(proposals[i].Index, batch.decoded)
 		}
+		return results
 	})
-	if err != nil {
-		return nil, err
+}
+
+// Apply implements consensus.StateMachine. A proposal is an encoded indexcmd.Batch, and its result an
+// encoded indexcmd.BatchResult.
+func (x *Index) Apply(proposals []model.Proposal, position model.AppliedPosition) ([][]byte, error) {
+	if x.transactions.findNext() == nil {
+		if err := x.StartApply(proposals, position); err != nil {
+			return nil, err
+		}
 	}
-	x.metrics.applyDuration.Observe(time.Since(start).Seconds())
-	return results, nil
+	return x.storeTransaction(position)
 }
 
 // runTransaction stores the writes of run together with position, and publishes the new view.
 func (x *Index) runTransaction(position model.AppliedPosition, run func(*apply.Transaction)) error {
-	return x.useDatabase(func() error {
-		x.transactionLock.Lock()
-		defer x.transactionLock.Unlock()
-		writes := openWriteSet(x.database)
-		source := &pebbleSource{
-			createIterator: writes.createIterator, indexTable: writes.indexTable, compactSpan: x.compactSpan,
-		}
-		writer := &transactionWriter{index: x, writes: writes, logIndex: position.Index}
-		t := apply.Begin(x.state.Load(), x.applyCaches, source, writer, position)
+	err := x.executeTransaction(position, func(t *apply.Transaction, _ []*writeSet) [][]byte {
 		run(t)
-		next, err := t.Finish()
-		deletedKeys := writes.listDeletedKeys(listedTables)
-		if err == nil {
-			x.keyFilters.storeFilter(writer)
-			writes.chain = x.chain
-			err = writes.commit()
+		return nil
+	})
+	if err == nil {
+		_, err = x.storeTransaction(position)
+	}
+	return err
+}
+
+func (x *Index) executeTransaction(
+	position model.AppliedPosition, run func(t *apply.Transaction, predecessors []*writeSet) (results [][]byte),
+) error {
+	return x.useDatabase(func() error {
+		x.executionLock.Lock()
+		defer x.executionLock.Unlock()
+		start := time.Now()
+		unstored := x.transactions.listUnstored()
+		previous, overlay := x.state.Load(), writeOverlay{database: x.database, writes: newWriteSet()}
+		for _, predecessor := range unstored {
+			previous, overlay.predecessors = predecessor.state, append(overlay.predecessors, predecessor.writes)
 		}
-		if err := errors.Join(err, writes.close()); err != nil {
+		source := &pebbleSource{
+			createIterator: overlay.createIterator, indexTable: overlay.indexTable, compactSpan: x.compactSpan,
+		}
+		t := apply.Begin(previous, x.applyCaches, source, overlay.writes, position)
+		results := run(t, overlay.predecessors)
+		next, err := t.Finish()
+		if err := errors.Join(err, overlay.close()); err != nil {
 			return fmt.Errorf("apply the log up to index %d: %w", position.Index, err)
 		}
-		x.metrics.skippedTombstones.Add(float64(source.tombstoneCount))
-		x.metrics.commands.Add(float64(t.Statistics.CommandCount))
-		for _, code := range t.Statistics.Rejections {
-			x.metrics.rejections.WithLabelValues(string(code)).Inc()
-		}
-		defer x.sampleDeletions(deletedKeys)
-		return x.publishView(next)
+		x.transactions.push(&transaction{
+			state: next, writes: overlay.writes, results: results,
+			statistics: t.Statistics, tombstoneCount: source.tombstoneCount, executionTime: time.Since(start),
+		})
+		return nil
 	})
 }
 
-// transactionWriter implements apply.Writer. It writes through the row cache and the key filters.
-type transactionWriter struct {
-	index  *Index
-	writes *writeSet
-	// logIndex is that of the first view that will show the writes.
-	logIndex model.LogIndex
+// storeTransaction stores the oldest executed transaction, which must lead to position, and returns its results.
+func (x *Index) storeTransaction(position model.AppliedPosition) (results [][]byte, _ error) {
+	err := x.useDatabase(func() error {
+		x.storageLock.Lock()
+		defer x.storageLock.Unlock()
+		start, next := time.Now(), x.transactions.findNext()
+		if next == nil || next.state.Position.Index != position.Index {
+			return fmt.Errorf("the next executed transaction does not end at log index %d", position.Index)
+		}
+		deletedKeys := next.writes.listDeletedKeys(listedTables)
+		if err := x.commitWrites(next); err != nil {
+			return fmt.Errorf("apply the log up to index %d: %w", position.Index, err)
+		}
+		if err := x.publishView(next.state); err != nil {
+			return err
+		}
+		x.transactions.markNextStored()
+		x.sampleDeletions(deletedKeys)
+		x.metrics.recordTransaction(next, time.Since(start))
+		results = next.results
+		return nil
+	})
+	return results, err
 }
 
-func (w *transactionWriter) SetRow(key, value []byte) {
-	w.writeRow(pebble.InternalKeyKindSet, key, value)
-}
-
-func (w *transactionWriter) DeleteRow(key []byte) { w.writeRow(pebble.InternalKeyKindDelete, key, nil) }
-
-func (w *transactionWriter) writeRow(kind pebble.InternalKeyKind, key, value []byte) {
-	w.writes.addWrite(kind, key, value)
-	if rows.Table(key[0]) == rows.TableCurrent {
-		w.index.rowCache.write(key, value, w.logIndex)
-		w.index.tableTracker.recordWrite(key, w.logIndex)
+// commitWrites stores the writes of next, through the row cache and the filter of recent keys.
+func (x *Index) commitWrites(next *transaction) error {
+	writes, logIndex := next.writes.clone(), next.state.Position.Index
+	defer writes.release()
+	if watch := x.gapWatch; watch != nil {
+		for write := range writes.scanTable(rows.Table(watch.deletedKey[0])) {
+			if write.kind == pebble.InternalKeyKindSet {
+				watch.excludeRow(write.key)
+			}
+		}
 	}
+	for write := range writes.scanTable(rows.TableCurrent) {
+		x.tableTracker.recordWrite(write.key, logIndex)
+	}
+	writes.sortTables()
+	writes.packVersions(rows.TableCurrent, x.isPackingState(next.state), func(key, value []byte) {
+		x.rowCache.write(key, value, logIndex)
+	})
+	writes.packVersions(rows.TableHistory, x.isPackingState(next.state), nil)
+	return writes.commit(x.database, x.chain)
 }
-
-func (w *transactionWriter) DeleteRange(lower, upper []byte) {
-	w.writes.addWrite(pebble.InternalKeyKindRangeDelete, lower, upper)
-}
-
-func (w *transactionWriter) RecordCreatedKey(rowKey []byte) { w.index.keyFilters.addCreatedKey(rowKey) }

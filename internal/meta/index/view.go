@@ -18,9 +18,7 @@ type pinnedRows struct {
 	// lock, for which every reader would wait whenever its holder is descheduled.
 	iterator       *pebble.Iterator
 	referenceCount atomic.Int32
-	// keyFilter may be nil.
-	keyFilter *keyFilter
-	tables    tableView
+	tables         tableView
 }
 
 func (p *pinnedRows) createIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
@@ -40,16 +38,14 @@ func (x *Index) publishView(next *rows.State) error {
 	if err != nil {
 		return err
 	}
-	pinned := &pinnedRows{
-		iterator: iterator, keyFilter: x.keyFilters.selectFilter(), tables: x.tableTracker.selectTables(),
-	}
+	x.isPacking.Store(x.isPackingState(next))
+	pinned := &pinnedRows{iterator: iterator, tables: x.tableTracker.selectTables()}
 	pinned.referenceCount.Store(1)
 	x.viewLock.Lock()
 	previous := x.pinnedRows
 	x.pinnedRows = pinned
 	x.state.Store(next)
 	x.viewLock.Unlock()
-	x.renewKeyFilter()
 	return previous.release()
 }
 
@@ -105,36 +101,41 @@ func (x *Index) ReadView(read func(*query.View)) error {
 	return x.readView(func(v *view) { read(&v.View) })
 }
 
-// findCachedCurrent is ReadCurrent from the key filter and the row cache alone.
-func (v *view) findCachedCurrent(target indexcmd.ObjectKey) (row *rows.Version, isCached bool) {
+// findCachedCurrent is ReadCurrent from the row cache alone, and from the Bloom filters if usesFilters is set.
+func (v *view) findCachedCurrent(target indexcmd.ObjectKey, usesFilters bool) (row *rows.Version, isCached bool) {
 	key := rows.TableCurrent.AppendObjectKey(v.buffer[:0], target)
-	if !v.pinned.keyFilter.mayContain(key) {
-		v.buffer = key
-		return nil, true
-	}
 	v.buffer, isCached = v.rowCache.get(key, v.Position.Index, key)
 	if value := v.buffer[len(key):]; len(value) > 0 {
 		row = v.DecodeVersion(target.Key, value, rows.TableCurrent)
 	}
-	return row, isCached
+	return row, isCached || (usesFilters && !v.pinned.tables.mayContain(key))
 }
 
-// readCachedCurrent is ReadCurrent through the key filter and the row cache.
+// readCachedCurrent is ReadCurrent through the row cache and the table files.
 func (v *view) readCachedCurrent(target indexcmd.ObjectKey) *rows.Version {
-	if row, isCached := v.findCachedCurrent(target); isCached {
-		return row
-	}
 	key := rows.TableCurrent.AppendObjectKey(v.buffer[:0], target)
-	var isKnown bool
-	v.buffer, isKnown = v.pinned.tables.appendRow(key, key)
+	var isCached bool
+	v.buffer, isCached = v.rowCache.get(key, v.Position.Index, key)
 	value := v.buffer[len(key):]
-	if !isKnown {
-		value = v.Get(key)
-	} else if len(value) == 0 {
-		value = nil
+	if !isCached {
+		// An absence that the Bloom filters show needs no room in the cache.
+		if value = v.readStoredCurrent(key); v.Err() == nil && (len(value) > 0 || v.pinned.tables.mayContain(key)) {
+			v.rowCache.fill(key, value, v.Position.Index)
+		}
 	}
-	if v.Err() == nil {
-		v.rowCache.fill(key, value, v.Position.Index)
+	if len(value) == 0 {
+		return nil
 	}
 	return v.DecodeVersion(target.Key, value, rows.TableCurrent)
+}
+
+// readStoredCurrent returns the value of a row, which is empty if it is absent. It may append to key.
+func (v *view) readStoredCurrent(key []byte) []byte {
+	var isKnown bool
+	if v.buffer, isKnown = v.pinned.tables.appendRow(key, key); !isKnown {
+		return v.Get(key)
+	}
+	value, err := v.source.unpackValue(key, v.buffer[len(key):])
+	v.RecordError(err)
+	return value
 }

@@ -109,7 +109,7 @@ func (k *Keeper) repeatStep(ctx context.Context, kind string, wakeups chan struc
 }
 
 // Assess reports whether a restore would succeed now, and whether the log has lost entries since it last would.
-// hasTail reports whether a log node is up and still has the tail file that its set names.
+// hasTail reports whether a log node is up, and still has the tail file that its set names and the frames in it.
 func (k *Keeper) Assess(hasTail func(recoverylog.Node) bool) (isRecoverable, hasGap bool) {
 	chain := k.Index.GetRecoveryChain()
 	logNodes, _ := k.Index.GetLogNodes()

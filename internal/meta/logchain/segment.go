@@ -18,8 +18,9 @@ const headerLengthSize = 4
 
 func encodeSegment(header recoverylog.SegmentHeader, entries []model.LogEntry) []byte {
 	encoded := codec.Marshal(header)
-	content := append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
-	return append(content, codec.Marshal(entries)...)
+	content := make([]byte, 0, headerLengthSize+len(encoded)+model.EstimateEncodedSize(entries))
+	content = append(binary.BigEndian.AppendUint32(content, uint32(len(encoded))), encoded...)
+	return codec.AppendEncoding(content, entries)
 }
 
 func decodeSegmentHeader(content []byte) (header recoverylog.SegmentHeader, rest []byte, err error) {

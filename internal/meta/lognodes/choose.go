@@ -31,6 +31,8 @@ const (
 	FitnessDoubtful
 	// FitnessAbsent is a member of the set that does not work, and is expected back.
 	FitnessAbsent
+	// FitnessUnstable works, but still counts as dead. It only fills the set up to the size that outlasts N-1 failures.
+	FitnessUnstable
 	// FitnessLeaving works, but is retiring. FitnessDead is a member of the set that is not expected back.
 	// These only fill the set up to the replica count.
 	FitnessLeaving
@@ -46,7 +48,7 @@ type Candidate struct {
 	HasLogDirectory bool
 }
 
-func (c *Candidate) isFiller() bool { return c.Fitness >= FitnessLeaving }
+func (c *Candidate) isFiller() bool { return c.Fitness >= FitnessUnstable }
 
 // rank orders the candidates for one position in the set. The lowest is the best.
 type rank [3 + int(ring.LevelCount)]int
@@ -70,6 +72,7 @@ func Choose(candidates []Candidate, replicaCount int) recoverylog.NodeSet {
 	}
 	candidates = removeLostZone(candidates, replicaCount)
 	var regular, good []*Candidate
+	unstableCount := 0
 	for index := range candidates {
 		candidate := &candidates[index]
 		if s.others = append(s.others, candidate); !candidate.isFiller() {
@@ -78,6 +81,7 @@ func Choose(candidates []Candidate, replicaCount int) recoverylog.NodeSet {
 		if candidate.Fitness == FitnessGood {
 			good = append(good, candidate)
 		}
+		unstableCount += encodeFlag(candidate.Fitness == FitnessUnstable)
 	}
 	if level := findDomainLevel(regular); !hasEnoughDomains(good, level) {
 		s.scarceLevel = level
@@ -85,7 +89,8 @@ func Choose(candidates []Candidate, replicaCount int) recoverylog.NodeSet {
 	if len(listZones(regular)) == 2 && len(listZones(good)) == 1 {
 		s.scarceLevel = ring.LevelZone // A zone that has just returned gets its positions back at once.
 	}
-	size := min(max(len(regular), replicaCount), nodesPerReplica*replicaCount, len(candidates))
+	filledSize := max(min(len(regular)+unstableCount, 2*replicaCount-1), replicaCount)
+	size := min(max(len(regular), filledSize), nodesPerReplica*replicaCount, len(candidates))
 	for _, candidate := range regular {
 		if candidate.IsInSet && len(s.chosen) < size { // The set shrinks with the replica count.
 			s.addCandidate(candidate)

@@ -97,6 +97,16 @@ func TestSmallSetDropsOnlyDeadAndLeavingNodesAboveTheReplicaCount(t *testing.T) 
 	require.Equal(t, 1, countMembers(candidates, func(c Candidate) bool { return c.Fitness == FitnessDead }))
 }
 
+func TestUnstableNodesFillASmallSetUntilItOutlastsTwoFailures(t *testing.T) {
+	_, candidates := commitChoice(buildCandidates(1, 1, 7, 7))
+	candidates[0].Fitness = FitnessLeaving
+	candidates[1].Fitness, candidates[2].Fitness = FitnessUnstable, FitnessUnstable
+	set, candidates := commitChoice(candidates)
+	require.Len(t, set.Nodes, 5)
+	require.Equal(t, 1, countMembers(candidates, func(c Candidate) bool { return c.Fitness == FitnessUnstable }))
+	require.False(t, candidates[0].IsInSet)
+}
+
 func TestSetLeavesALostOneOfTwoZonesUntilItReturns(t *testing.T) {
 	for _, nodeCount := range []int{6, 12, 48} {
 		isLost := func(c Candidate) bool { return c.Path[ring.LevelZone] == 1 }
@@ -126,9 +136,11 @@ func TestChoiceSettlesWithoutAChangeOfTheNodes(t *testing.T) {
 			for index := range candidates {
 				if candidate := &candidates[index]; random.IntN(4) == 0 {
 					candidate.HasLogDirectory = random.IntN(2) == 0
-					choices := []Fitness{FitnessGood, FitnessDoubtful, FitnessLeaving}
+					choices := []Fitness{FitnessGood, FitnessDoubtful, FitnessUnstable, FitnessLeaving}
 					if candidate.IsInSet {
-						choices = []Fitness{FitnessGood, FitnessSlow, FitnessAbsent, FitnessLeaving, FitnessDead}
+						choices = []Fitness{
+							FitnessGood, FitnessSlow, FitnessAbsent, FitnessUnstable, FitnessLeaving, FitnessDead,
+						}
 					}
 					candidate.Fitness = choices[random.IntN(len(choices))]
 				}

@@ -1,6 +1,7 @@
 package metanode
 
 import (
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"slices"
@@ -62,7 +63,8 @@ func (n *node) logAdminBatch(request *wire.CommitRequest, before *ring.Map, enco
 // of those, and their keys must not outlive the objects, so only a sample of the batches is logged.
 func isObjectCommand(command *indexcmd.Command) bool {
 	effect := command.GetEffect()
-	return effect.Key != "" || effect.ChangesUploads
+	isPurge := command.Maintenance != nil && command.Maintenance.PurgeLostBlobs != nil
+	return effect.Key != "" || effect.ChangesUploads || isPurge
 }
 
 // describeCommand returns the name of the command's operation and its arguments. Commands can hold
@@ -82,11 +84,21 @@ func describeCommand(command *indexcmd.Command, placementMap *ring.Map) (action,
 		return action, strings.Join(assignments, " ")
 	case command.UpdateMirror != nil:
 		return action, fmt.Sprintf("forget=%q", command.UpdateMirror.Report.Name)
+	case command.UpdateDestination != nil:
+		update := command.UpdateDestination
+		return action, fmt.Sprintf("name=%q store=%t remove=%t forced=%t discard=%d clear_loss=%t",
+			update.Name, update.Store != nil, update.Remove, update.IsForced, update.DiscardCount, update.ClearLoss)
 	case command.UpdateGateways != nil:
 		return action, fmt.Sprint("forget=", command.UpdateGateways.Forget)
 	case command.CreateAccessKey != nil:
 		key := command.CreateAccessKey
+		if key.Role != nil {
+			return action, fmt.Sprintf("id=%s role=%q", key.ID, *key.Role)
+		}
 		return action, fmt.Sprintf("id=%s name=%q rights=%v prefixes=%q", key.ID, key.Name, key.Rights, key.Prefixes)
+	case command.UpdateAccessKey != nil:
+		update, _ := json.Marshal(command.UpdateAccessKey) // It holds no secret, and only types that JSON has.
+		return action, string(update)
 	case command.RevokeAccessKey != nil:
 		return action, "id=" + *command.RevokeAccessKey
 	}

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
@@ -18,7 +21,7 @@ import (
 
 // startCommitCore sets n.commits. The caller calls stop last, because the commits that are in progress during a
 // handover still need the core.
-func (n *node) startCommitCore(address string, transport *rpc.Client) (stop func()) {
+func (n *node) startCommitCore(address string, transport *rpc.Client, metrics prometheus.Registerer) (stop func()) {
 	ctx, stop := context.WithCancel(context.Background())
 	// The other members may reach a data node from which this one is cut off (promise P6).
 	transport.UseRelays(func(string) []string {
@@ -30,6 +33,7 @@ func (n *node) startCommitCore(address string, transport *rpc.Client) (stop func
 		Network: logclient.NewNetwork(ctx, transport), ReadClock: time.Now, StampBatch: n.stampBatch,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 		ScheduleTick: func(delay time.Duration) { time.AfterFunc(delay, n.commits.Tick) },
+		RecordCommit: newCommitRecorder(metrics),
 	})
 	go wait.Repeat(ctx, commit.TickInterval, n.commits.Tick)
 
@@ -47,6 +51,19 @@ func (n *node) startCommitCore(address string, transport *rpc.Client) (stop func
 	})
 	wire.MethodConfirmLog.HandleWithOperator(n.server, n.handleConfirmLog)
 	return stop
+}
+
+// newCommitRecorder returns a commit.Config.RecordCommit.
+func newCommitRecorder(metrics prometheus.Registerer) func(applyTime, storeTime time.Duration) {
+	durations := promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
+		Name: "photostore_commit_phase_seconds", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
+		Help: "Waits of a batch on the leader: until Raft has applied it, and then until the log nodes have stored it.",
+	}, []string{"phase"})
+	applying, storing := durations.WithLabelValues("raft"), durations.WithLabelValues("recovery_log")
+	return func(applyTime, storeTime time.Duration) {
+		applying.Observe(applyTime.Seconds())
+		storing.Observe(storeTime.Seconds())
+	}
 }
 
 // awaitCore passes a callback to start, and returns the callback's argument.

@@ -7,11 +7,13 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ratelimit"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/controller"
+	"photostore/internal/meta/copyclaims"
 )
 
 var errNotLeader error = model.Errorf(model.CodeNotLeader, "this metadata node is not the leader")
@@ -20,9 +22,16 @@ func (n *node) registerControllerHandlers(server *rpc.Server) {
 	wire.MethodCheckAddress.Handle(server, newAddressChecker(n.clientConfig.Credentials).checkAddress)
 	wire.MethodHeartbeat.Handle(server, n.handleHeartbeat)
 	handleOnLeader(n, server, wire.MethodGatewayHeartbeat, n.handleGatewayHeartbeat)
+	handleOnLeader(n, server, wire.MethodReportUsage, newUsageHandler())
 	handleOnLeader(n, server, wire.MethodReportSilentDomain, reportSilentDomain)
+	handleOnLeader(n, server, wire.MethodScanLifecycle, n.scanLifecycle)
+	n.staleCopies.claims = copyclaims.NewTable()
+	handleOnLeader(n, server, wire.MethodClaimCopies, n.claimCopies)
+	handleOnLeader(n, server, wire.MethodExpediteCopies, n.expediteCopies)
 	handleOnLeader(n, server, wire.MethodPreviewChange, previewChange)
 	handleOnLeader(n, server, wire.MethodAssessStop, n.assessStop)
+	handleOnLeader(n, server, wire.MethodClaimStripes, claimStripes)
+	handleOnLeader(n, server, wire.MethodFlushCoding, n.flushCoding)
 	handleOnLeader(n, server, wire.MethodGetStatus, n.buildStatus)
 }
 
@@ -52,7 +61,9 @@ func (n *node) handleHeartbeat(ctx context.Context, request *wire.HeartbeatReque
 		return nil, err
 	}
 	runner := n.controller.Load()
-	if runner == nil {
+	if tail := request.Report.Tail; runner == nil && tail != nil && tail.Error != "" {
+		return nil, n.explainMissingController(ctx) // The node evacuates its file for a cold start that waits.
+	} else if runner == nil {
 		return nil, errNotLeader
 	}
 	reply, err := runner.HandleHeartbeat(request)
@@ -72,6 +83,14 @@ func (n *node) handleGatewayHeartbeat(
 	return &wire.GatewayHeartbeatReply{WriteWeights: runner.GetWriteWeights()}, nil
 }
 
+// newUsageHandler returns a handler with a ledger of its own. A new leader therefore forgives the keys' debts.
+func newUsageHandler() func(context.Context, *controller.Runner, *ratelimit.Report) (*ratelimit.Reply, error) {
+	var ledger ratelimit.Ledger
+	return func(_ context.Context, _ *controller.Runner, report *ratelimit.Report) (*ratelimit.Reply, error) {
+		return ledger.SettleReport(report, time.Now()), nil
+	}
+}
+
 func reportSilentDomain(
 	_ context.Context, runner *controller.Runner, report *wire.SilentDomainReport,
 ) (*rpc.Empty, error) {
@@ -88,7 +107,8 @@ func (n *node) buildStatus(ctx context.Context, runner *controller.Runner, _ *rp
 	if err := cmp.Or(n.group.ReadBarrier(ctx), n.waitUntilStored(ctx, 0)); err != nil {
 		return nil, err
 	}
-	return n.assembleStatus(runner), nil
+	status := n.assembleStatus(runner)
+	return status, n.events.AddToStatus(status)
 }
 
 // buildLocalStatus returns nil unless this node leads. It does not confirm that with a majority.
@@ -108,9 +128,10 @@ func (n *node) assembleStatus(runner *controller.Runner) *statusapi.Status {
 	status.Gateways = n.gateways.listGateways(time.Now(), n.index.ListGateways())
 	status.Mirrors = controller.DescribeMirrors(n.readClusterTime(), n.index.ListMirrors())
 	status.Clock = n.describeClock()
-	status.IsRecoverable, status.HasRecoveryGap = n.keeper.Load().Assess(runner.SelectWorkingLogNodes())
+	status.IsRecoverable, status.HasRecoveryGap = n.keeper.Load().Assess(runner.SelectIntactLogNodes())
 	controller.Summarize(status)
 	status.Advice = append(status.Advice, adviseOnSlowMembers(status.MetaNodes)...)
+	status.Advice = append(status.Advice, n.adviseOnStaleCopies()...)
 	n.upgrades.AddToStatus(status)
 	return status
 }
@@ -129,7 +150,7 @@ func (n *leaderTerm) GetView() controller.View {
 	return controller.View{
 		State: n.commits.DescribeState(n.index.GetState()), Map: n.index.GetMap(), Settings: n.index.GetSettings(),
 		ReadUsage: n.index.ListObjectDigests, ReadGroupUsage: n.index.ListGroupDigests,
-		ClockOffset: n.readLatestOffset(),
+		ReadCodingQueue: n.readCodingQueue, ClockOffset: n.readLatestOffset(),
 	}
 }
 

@@ -56,9 +56,10 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		duties.Go(func() { runner.Run(termCtx) })
 		duties.Go(func() { term.runMaintenance(termCtx) })
 		duties.Go(func() { keeper.Run(termCtx) })
+		duties.Go(func() { n.events.Run(termCtx, term.commitMaintenance) })
 		duties.Go(func() { term.runGatewayUpdates(termCtx) })
 		duties.Go(func() { term.runProgressUpdates(termCtx, runner) })
-		duties.Go(func() { n.upgrades.Run(termCtx, term.client) })
+		duties.Go(func() { n.upgrades.Run(termCtx, term.client, n.buildLocalStatus) })
 		<-termCtx.Done()
 		n.controller.Store(nil)
 		duties.Wait()
@@ -71,6 +72,7 @@ func (n *leaderTerm) runMaintenance(ctx context.Context) {
 	planner.SetErasureInterval(n.erasureInterval)
 	start := time.Now()
 	wait.RunSteps(ctx, nil, func() time.Duration {
+		n.lifecycle.exchange(planner)
 		members := n.clock.readMembers(time.Now())
 		if members.IsZero() {
 			return clockRetryInterval
@@ -83,8 +85,11 @@ func (n *leaderTerm) runMaintenance(ctx context.Context) {
 		if update := n.planIndexFull(time.Since(start)); update != nil {
 			commands = append(commands, indexcmd.Command{UpdateSettings: update})
 		}
-		if len(commands) > 0 && n.commitMaintenance(ctx, commands) {
-			return 0
+		if len(commands) > 0 {
+			if n.commitMaintenance(ctx, commands) {
+				return 0
+			}
+			planner.DiscardLifecycleScan()
 		}
 		return maintenanceInterval
 	})

@@ -81,7 +81,7 @@ func (b memoryBudget) getListingCount() int64 {
 }
 
 // followOffHeapBytes keeps Pebble's share out of the heap limit until ctx ends. The share changes with
-// the size of the key filter, which is in the heap.
+// the size of the tables' metadata, which is in the heap.
 func (b memoryBudget) followOffHeapBytes(ctx context.Context, getBytes func() int64, setHeapLimit func(int64) int64) {
 	var currentLimit int64
 	updateLimit := func() {

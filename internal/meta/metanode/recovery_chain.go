@@ -27,7 +27,7 @@ func (n *node) registerRecoveryChain(server *rpc.Server, metrics prometheus.Regi
 	}, func() float64 {
 		isRecoverable := false
 		if runner := n.controller.Load(); runner != nil {
-			isRecoverable, _ = n.keeper.Load().Assess(runner.SelectWorkingLogNodes())
+			isRecoverable, _ = n.keeper.Load().Assess(runner.SelectIntactLogNodes())
 		}
 		return telemetry.EncodeFlag(isRecoverable)
 	})

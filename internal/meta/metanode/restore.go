@@ -112,6 +112,9 @@ func (r *restorer) stageState(
 			return cmp.Or(own.CheckCluster(cluster), own.ForCluster(request.Cluster).CheckCluster(cluster))
 		},
 		CheckEnd: func(ctx context.Context, end *recoverylog.FrameHeader) error {
+			if err := request.CheckSilentAddresses(end.ListVoters()); err != nil {
+				return err
+			}
 			return r.group.CheckFormerMembers(ctx, end, request.AreFormerMembersStopped)
 		},
 		OnProgress: func(description string) {

@@ -32,6 +32,7 @@ import (
 	"photostore/internal/meta/controller"
 	"photostore/internal/meta/index"
 	"photostore/internal/meta/logchain"
+	"photostore/internal/meta/notify"
 	"photostore/internal/meta/upgrade"
 )
 
@@ -44,7 +45,9 @@ type Config struct {
 	Directory        string
 	ListenAddress    string
 	AdvertiseAddress string
-	Credentials      *rpc.Credentials
+	// MonitorAddress is only reported in the status.
+	MonitorAddress string
+	Credentials    *rpc.Credentials
 	// MemoryBytes is the budget of the process. CacheBytes, unless zero, replaces its share for
 	// index.Config.CacheBytes.
 	MemoryBytes, CacheBytes int64
@@ -86,10 +89,13 @@ type node struct {
 	// clientConfig configures leaderTerm.client.
 	clientConfig metaclient.Config
 	// controller is nil unless this node leads the group.
-	controller atomic.Pointer[controller.Runner]
-	gateways   gatewayRegistry
-	upgrades   *upgrade.Runner
-	clock      clusterClock
+	controller  atomic.Pointer[controller.Runner]
+	gateways    gatewayRegistry
+	upgrades    *upgrade.Runner
+	clock       clusterClock
+	lifecycle   lifecycleRequests
+	events      *notify.Runner
+	staleCopies staleCopies
 }
 
 // Run serves until ctx ends or the disk fails. A leader hands over before it returns.
@@ -169,9 +175,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	relayClient := rpc.NewClient(config.Credentials)
 	defer relayClient.Close()
 	n.server = server
-	defer n.startCommitCore(config.AdvertiseAddress, relayClient)()
+	defer n.startCommitCore(config.AdvertiseAddress, relayClient, config.Metrics)()
 	n.upgrades = upgrade.NewRunner(n.index, server, n.group.ListMembers,
-		wire.MemberRelease{HeldFormat: config.HeldFormat, Labels: config.Labels}, config.Logger)
+		wire.MemberRelease{HeldFormat: config.HeldFormat, Labels: config.Labels, MonitorAddress: config.MonitorAddress},
+		config.Logger)
+	n.events = notify.NewRunner(n.index, n.waitUntilStored, config.Logger, config.Metrics)
 	server.ServeRelay(relayClient, memory.getRelayBytes())
 	server.SetReceiveBudget(memory.getArrivalBytes())
 	server.SetSendBudget(memory.getResponseBytes())

@@ -28,20 +28,29 @@ type codeCandidate struct {
 	redundancy ring.GroupRedundancy
 }
 
+// CodeChoice is the erasure code for new stripes.
+type CodeChoice struct {
+	model.StripeCode
+	// Redundancy is what every stripe survives when a plan has placed it on all active nodes.
+	Redundancy ring.GroupRedundancy
+	// AdequateCodes would also be safe enough. The stripes of any other code need a rewrite.
+	AdequateCodes []model.StripeCode
+}
+
 // ChooseCode returns the erasure code for new stripes, or an error that says why the cluster keeps its replicas.
 //
 // The code survives the loss of as many nodes, hosts and racks as the replicas, and of a zone if they do. With three or
 // more zones it survives a zone together with a host. Dead nodes count until they are retired, so that an outage
 // changes no code.
-func ChooseCode(placementMap *ring.Map) (model.StripeCode, error) {
+func ChooseCode(placementMap *ring.Map) (CodeChoice, error) {
 	nodes := slices.DeleteFunc(slices.Collect(placementMap.Nodes()),
 		func(node *ring.Node) bool { return node.State != ring.NodeActive || node.NeedsZone })
 	replicaCount := placementMap.GetTargetReplicaCount()
 	candidates, err := listCodeCandidates(placementMap, nodes, replicaCount)
 	if err != nil {
-		return model.StripeCode{}, err
+		return CodeChoice{}, err
 	}
-	replicas := newTopology(placementMap, nodes, replicaCount, 1)
+	replicas := newReplicaTopology(placementMap, nodes, replicaCount)
 	for level, count := range slices.Backward(new(replicas.countMinDomains())[:]) {
 		toleratedCount, loss := count-1, fmt.Sprintf("any %d of its %d %ss", count-1, replicas.domainCounts[level],
 			ring.Level(level))
@@ -57,7 +66,7 @@ func ChooseCode(placementMap *ring.Map) (model.StripeCode, error) {
 				(needsHost && !replicas.isSingleHost && !candidate.redundancy.ToleratesZoneAndHost)
 		})
 		if len(candidates) == 0 {
-			return model.StripeCode{}, fmt.Errorf(
+			return CodeChoice{}, fmt.Errorf(
 				"in this cluster no erasure code that saves space survives the loss of %s: add %s",
 				loss, [...]string{"hosts to the smallest zone", "racks", "hosts", "data nodes"}[level])
 		}
@@ -68,10 +77,15 @@ func ChooseCode(placementMap *ring.Map) (model.StripeCode, error) {
 		}
 		return 1
 	}
-	return slices.MinFunc(candidates, func(a, b codeCandidate) int {
+	best := slices.MinFunc(candidates, func(a, b codeCandidate) int {
 		return cmp.Or(rankMargin(a)-rankMargin(b), cmp.Compare(a.GetOverhead(), b.GetOverhead()),
 			cmp.Compare(b.ParityCount, a.ParityCount))
-	}).StripeCode, nil
+	})
+	choice := CodeChoice{StripeCode: best.StripeCode, Redundancy: best.redundancy}
+	for _, candidate := range candidates {
+		choice.AdequateCodes = append(choice.AdequateCodes, candidate.StripeCode)
+	}
+	return choice, nil
 }
 
 // listCodeCandidates returns the codes that save space, and for which there are enough nodes: one for each slot, and
@@ -92,7 +106,7 @@ func listCodeCandidates(placementMap *ring.Map, nodes []*ring.Node, replicaCount
 				continue
 			}
 			if domains == nil {
-				domains = newTopology(placementMap, nodes, slotCount, 1)
+				domains = newTopology(placementMap, nodes, slotCount)
 			}
 			candidates = append(candidates, codeCandidate{code, domains.computeGroupRedundancy(code)})
 		}

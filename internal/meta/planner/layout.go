@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -141,7 +142,22 @@ func (l *layout) isAllowed(slot int, index int32) bool {
 			}
 		}
 	}
-	return true
+	return l.coveredLevel == ring.LevelCount || ownerCounts[l.coveredLevel] == 0 || l.canShareDomain(slot)
+}
+
+// canShareDomain reports whether the partition's other slots can give an owner to every domain of coveredLevel.
+func (l *layout) canShareDomain(slot int) bool {
+	first, vacancyCount, occupied := slot-slot%l.replicaCount, 0, uint(0)
+	for position, other := range l.slots[first : first+l.replicaCount] {
+		switch {
+		case first+position == slot:
+		case other == vacant:
+			vacancyCount++
+		default:
+			occupied |= 1 << l.members[other].domains[l.coveredLevel]
+		}
+	}
+	return bits.OnesCount(occupied)+vacancyCount >= l.domainCounts[l.coveredLevel]
 }
 
 // removeConflicts vacates slots of one partition until it respects the limits: first those that are not copied yet,

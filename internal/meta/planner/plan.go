@@ -83,20 +83,21 @@ func ComputePlan(placementMap *ring.Map, usage Usage) *Plan {
 	input := layoutInput{placementMap: placementMap, usage: usage}
 	input.partitions = make([]*ring.Partition, 0, placementMap.GetPartitionCount())
 	input.partitions = slices.AppendSeq(input.partitions, placementMap.Partitions())
-	plan := computeLayout(input, nodes, countPlannedOwners(placementMap, nodes))
+	plan := computeLayout(input, newReplicaTopology(placementMap, nodes, countPlannedOwners(placementMap, nodes)))
 	plan.describeDomains(placementMap, nodes)
 	return plan
 }
 
-// computeLayout gives each partition of input replicaCount owners among nodes.
-func computeLayout(input layoutInput, nodes []*ring.Node, replicaCount int) *Plan {
-	totalBytes, hasEnoughBlobs := input.usage.measure(replicaCount, len(nodes))
+// computeLayout gives each partition of input its owners among the members of domains.
+func computeLayout(input layoutInput, domains *topology) *Plan {
+	totalBytes, hasEnoughBlobs := input.usage.measure(domains.replicaCount, len(domains.members))
 	if !hasEnoughBlobs {
 		input.usage = nil
 	}
-	builder := newLayout(input, newTopology(input.placementMap, nodes, replicaCount, len(input.partitions)))
+	domains.setTargets(len(input.partitions))
+	builder := newLayout(input, domains)
 	plan := &Plan{
-		replicaCount: replicaCount,
+		replicaCount: domains.replicaCount,
 		owners:       make([]model.NodeID, len(builder.slots)),
 		targets:      make([]float64, input.placementMap.GetMaxNodeID()+1),
 		topology:     builder.topology,
@@ -106,7 +107,7 @@ func computeLayout(input layoutInput, nodes []*ring.Node, replicaCount int) *Pla
 	}
 	builder.balanceVnodes()
 	for slot, index := range builder.slots {
-		plan.owners[slot] = nodes[index].ID
+		plan.owners[slot] = domains.members[index].node.ID
 	}
 	for _, planned := range builder.members {
 		plan.targets[planned.node.ID] = planned.target
@@ -118,7 +119,7 @@ func computeLayout(input layoutInput, nodes []*ring.Node, replicaCount int) *Pla
 func (p *Plan) describeDomains(placementMap *ring.Map, nodes []*ring.Node) {
 	p.MinDomainCounts = p.topology.countMinDomains()
 	if replicaCount := placementMap.GetReplicaCount(); replicaCount < p.replicaCount {
-		for level, count := range newTopology(placementMap, nodes, replicaCount, 1).countMinDomains() {
+		for level, count := range newReplicaTopology(placementMap, nodes, replicaCount).countMinDomains() {
 			p.MinDomainCounts[level] = min(p.MinDomainCounts[level], count)
 		}
 	}

@@ -51,7 +51,7 @@ func ComputeSlotPlan(placementMap *ring.Map, usage Usage) *SlotPlan {
 			input.partitions = append(input.partitions, mergeSlots(group, model.PartitionID(number)))
 			input.slotRecords = append(input.slotRecords, group.Slots...)
 		}
-		p.Plan = computeLayout(input, nodes, p.code.GetSlotCount())
+		p.Plan = computeLayout(input, newTopology(placementMap, nodes, p.code.GetSlotCount()))
 		redundancy := p.topology.computeGroupRedundancy(p.code)
 		for number, id := range p.groupIDs {
 			owners := p.GetOwners(model.PartitionID(number))

@@ -137,7 +137,7 @@ func TestSlotsStayEvenAndMoveOnlyTheShareThatChanges(t *testing.T) {
 			placementMap := ringtest.NewMap(t, 1, 3, cluster.newRegistrations(1, nodeCount))
 			code, err := planner.ChooseCode(placementMap)
 			require.NoError(t, err)
-			placementMap = addPlacedGroups(t, placementMap, code)
+			placementMap = addPlacedGroups(t, placementMap, code.StripeCode)
 			usage := drawUsage(rand.New(rand.NewPCG(1, 1)), placementMap.GetGroupCount(), 0.05)
 			placementMap, _ = executeSlotPlan(t, placementMap, usage)
 			requireChange := func(change ring.Change, minFraction float64) {
@@ -171,7 +171,7 @@ func TestSlotsSurviveAZoneAndAHostAndReturn(t *testing.T) {
 	}
 	code, err := planner.ChooseCode(damaged)
 	require.NoError(t, err)
-	require.Equal(t, ringtest.ZoneCode, code)
+	require.Equal(t, ringtest.ZoneCode, code.StripeCode)
 
 	repaired, _ := executeSlotPlan(t, damaged, nil)
 	lowest := requirePlannedRedundancy(t, repaired, nil)
@@ -272,7 +272,7 @@ func TestRandomClustersKeepTheToleranceOfTheirReplicas(t *testing.T) {
 			continue
 		}
 		codedCount++
-		placementMap = addPlacedGroups(t, placementMap, code)
+		placementMap = addPlacedGroups(t, placementMap, code.StripeCode)
 		lowest := requirePlannedRedundancy(t, placementMap, nil)
 		replicas := ring.NewFullRedundancy(placementMap.GetReplicaCount())
 		for partition := range placementMap.Partitions() {

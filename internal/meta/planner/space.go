@@ -13,7 +13,7 @@ const spaceUnit = 1 << 10
 // It needs at least N nodes of placementMap.
 func ComputeUsableBytes(placementMap *ring.Map, nodes []*ring.Node, getBytes func(*ring.Node) int64) int64 {
 	replicaCount := countPlannedOwners(placementMap, nodes)
-	root, limits, total := newTopology(placementMap, nodes, replicaCount, 1).root, make([]float64, len(nodes)), 0
+	root, limits, total := newReplicaTopology(placementMap, nodes, replicaCount).root, make([]float64, len(nodes)), 0
 	for index, node := range nodes {
 		limits[index] = float64(getBytes(node) / spaceUnit)
 		total += int(limits[index])

@@ -69,6 +69,7 @@ func (r *surplusRemover) addLoad(loads []float64, partition *ring.Partition, own
 
 // findLeastNeeded returns the position of an owner that is no member, or else of one in the most crowded domain that is
 // over its limit, or else of one that has not copied the partition yet. The load decides among equals.
+// The only owner in a domain that needs one comes last.
 func (r *surplusRemover) findLeastNeeded(partition *ring.Partition, owners []ring.Owner) (bestPosition int) {
 	var bestRank []float64
 	for position, owner := range owners {
@@ -85,7 +86,9 @@ func (r *surplusRemover) findLeastNeeded(partition *ring.Partition, owners []rin
 					count++
 				}
 			}
-			rank[level] = float64(max(count, r.ownerLimits[level]))
+			if level != r.coveredLevel || count > 1 {
+				rank[level] = float64(max(count, r.ownerLimits[level]))
+			}
 		}
 		isUncopied := 0.0
 		if owner.Confirmed == 0 && owner.SubstituteFor == 0 {

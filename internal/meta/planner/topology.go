@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -25,6 +26,8 @@ type domain struct {
 	weight      float64
 	// ownerLimit is the largest number of one partition's owners that the domain may contain.
 	ownerLimit int
+	// needsOwner means that the domain contains at least one owner of every partition.
+	needsOwner bool
 }
 
 // topology arranges the members into a tree of failure domains.
@@ -37,6 +40,8 @@ type topology struct {
 	// exist, and otherwise the smallest number with which a partition still has N owners.
 	ownerLimits  [ring.LevelCount]int
 	domainCounts ring.DomainCounts
+	// coveredLevel is the level whose domains have needsOwner set, or ring.LevelCount.
+	coveredLevel ring.Level
 	// isSingleHost means that all members are on one host. Its copies cannot be separated by host.
 	isSingleHost bool
 }
@@ -87,11 +92,28 @@ func findMostCommonRack(paths []ring.DomainPath, indexes []int) (ring.DomainPath
 	return paths[best], getCount(best)
 }
 
-// newTopology divides partitionCount partitions among nodes of placementMap. A node gets several owners of one
-// partition only if there are fewer nodes than replicaCount, which only the slots of a stripe group allow.
-func newTopology(placementMap *ring.Map, nodes []*ring.Node, replicaCount, partitionCount int) *topology {
+// newReplicaTopology is newTopology for replicas. Since any one copy suffices, each of the widest domains gets one if
+// there are enough. The limits alone would allow four copies in two of three zones.
+func newReplicaTopology(placementMap *ring.Map, nodes []*ring.Node, replicaCount int) *topology {
+	result := newTopology(placementMap, nodes, replicaCount)
+	level, widest := ring.LevelZone, result.root.children
+	for len(widest) == 1 {
+		level, widest = level+1, widest[0].children
+	}
+	if len(widest) > 0 && len(widest) < replicaCount {
+		result.coveredLevel = level
+		for _, covered := range widest {
+			covered.needsOwner = true
+		}
+	}
+	return result
+}
+
+// newTopology arranges nodes of placementMap. A node gets several owners of one partition only if there are fewer nodes
+// than replicaCount, which only the slots of a stripe group allow.
+func newTopology(placementMap *ring.Map, nodes []*ring.Node, replicaCount int) *topology {
 	result := &topology{root: &domain{ownerLimit: replicaCount}, members: make([]member, len(nodes))}
-	result.replicaCount, result.isSingleHost = replicaCount, true
+	result.replicaCount, result.coveredLevel, result.isSingleHost = replicaCount, ring.LevelCount, true
 	paths := make([]ring.DomainPath, len(nodes))
 	for index, node := range nodes {
 		paths[index] = placementMap.GetDomainPath(node.ID)
@@ -120,18 +142,25 @@ func newTopology(placementMap *ring.Map, nodes []*ring.Node, replicaCount, parti
 	for level, domains := range slices.Backward(levels[:]) {
 		result.ownerLimits[level], result.domainCounts[level] = limitDomains(domains, replicaCount), len(domains)
 	}
-	targets, limits := make([]float64, len(nodes)), slices.Repeat([]float64{math.Inf(1)}, len(nodes))
-	result.root.distribute(float64(partitionCount*replicaCount), float64(partitionCount), limits, targets)
-	for index, target := range targets {
-		result.members[index].target = target
-	}
 	return result
+}
+
+// setTargets divides partitionCount partitions among the members.
+func (t *topology) setTargets(partitionCount int) {
+	targets, limits := make([]float64, len(t.members)), slices.Repeat([]float64{math.Inf(1)}, len(t.members))
+	t.root.distribute(float64(partitionCount*t.replicaCount), float64(partitionCount), limits, targets)
+	for index, target := range targets {
+		t.members[index].target = target
+	}
 }
 
 // countMinDomains returns the fewest domains that a partition's owners occupy.
 func (t *topology) countMinDomains() (counts ring.DomainCounts) {
 	for level, limit := range t.ownerLimits {
 		counts[level] = (t.replicaCount + limit - 1) / limit
+	}
+	for level := t.coveredLevel; level < ring.LevelCount; level++ {
+		counts[level] = max(counts[level], t.domainCounts[t.coveredLevel])
 	}
 	if t.isSingleHost {
 		counts[ring.LevelHost] = 1
@@ -184,7 +213,7 @@ func (d *domain) computeCapacity(replicaSize float64, limits []float64) (capacit
 }
 
 // distribute divides amount among the children by weight, and stores the members' parts in shares.
-// A child whose part exceeds its capacity is capped, and the others divide the excess.
+// A child whose part is outside its bounds gets the bound, and the others divide the rest.
 func (d *domain) distribute(amount, replicaSize float64, limits, shares []float64) {
 	if d.children == nil {
 		shares[d.memberIndex] = amount
@@ -194,23 +223,28 @@ func (d *domain) distribute(amount, replicaSize float64, limits, shares []float6
 		for _, child := range remaining {
 			totalWeight += child.weight
 		}
-		amountPerWeight := amount / totalWeight
-		var uncapped []*domain
-		for _, child := range remaining {
-			if capacity := child.computeCapacity(replicaSize, limits); child.weight*amountPerWeight > capacity {
-				child.distribute(capacity, replicaSize, limits, shares)
-				amount -= capacity
+		amountPerWeight, totalExcess := amount/totalWeight, 0.0
+		parts, excesses := make([]float64, len(remaining)), make([]float64, len(remaining))
+		for index, child := range remaining {
+			if parts[index] = child.weight * amountPerWeight; child.needsOwner {
+				parts[index] = max(parts[index], replicaSize)
+			}
+			parts[index] = min(parts[index], child.computeCapacity(replicaSize, limits))
+			// The conversion prevents a fused operation, whose result would not be zero for a part within its bounds.
+			excesses[index] = float64(child.weight*amountPerWeight) - parts[index]
+			totalExcess += excesses[index]
+		}
+		// Only the bounds on the side of totalExcess are final: the other children's parts still move towards it.
+		var undecided []*domain
+		for index, child := range remaining {
+			if totalExcess == 0 || cmp.Compare(excesses[index], 0) == cmp.Compare(totalExcess, 0) {
+				child.distribute(parts[index], replicaSize, limits, shares)
+				amount -= parts[index]
 			} else {
-				uncapped = append(uncapped, child)
+				undecided = append(undecided, child)
 			}
 		}
-		if len(uncapped) == len(remaining) {
-			for _, child := range uncapped {
-				child.distribute(child.weight*amountPerWeight, replicaSize, limits, shares)
-			}
-			return
-		}
-		remaining = uncapped
+		remaining = undecided
 	}
 }
 

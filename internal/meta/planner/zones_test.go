@@ -130,3 +130,20 @@ func TestZoneThatReturnsDuringItsRepairCopiesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryZoneGetsACopyIfThereAreEnough(t *testing.T) {
+	t.Parallel()
+	for zonePattern, zoneCount := range map[string]int{"abc": 3, "aaabbbc": 3, "abcd": 4, "aaaabbcd": 4} {
+		for replicaCount := 4; replicaCount <= 6; replicaCount++ {
+			registrations := newZonedRegistrations(1, 10*len(zonePattern), zonePattern)
+			placementMap, _ := executePlan(t, ringtest.NewMap(t, 2048, replicaCount, registrations))
+			usage := drawUsage(rand.New(rand.NewPCG(1, 1)), 2048, 0.01)
+			placementMap, _ = executeBytePlan(t, placementMap, usage)
+			requireEvenBytes(t, placementMap, usage)
+			require.Equal(t, zoneCount, planner.ComputePlan(placementMap, usage).MinDomainCounts[ring.LevelZone])
+			for partition := range placementMap.Partitions() {
+				require.Equal(t, zoneCount, placementMap.MeasureRedundancy(partition).DomainCounts[ring.LevelZone])
+			}
+		}
+	}
+}

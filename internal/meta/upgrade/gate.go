@@ -27,6 +27,8 @@ type Observation struct {
 	Format  model.Format
 	Members []Member
 	Map     *ring.Map
+	// DataNodes is from the status.
+	DataNodes []statusapi.DataNodeStatus
 	// IsRestoring makes a data node that is down no blocker. It may have been removed after the backup, and its
 	// retirement can wait for the end of the restore, which waits for the format.
 	IsRestoring bool
@@ -107,6 +109,26 @@ func listNodeBlockers(observed Observation) []statusapi.UpgradeBlocker {
 		if !observed.IsRestoring && node.Health.IsDown && !node.Health.IsDead && node.State != ring.NodeRetired {
 			add(statusapi.BlockerDown, "data", node.Name)
 		}
+	}
+	return append(blockers, listLogBlockers(observed)...)
+}
+
+// listLogBlockers keeps the format while fewer than N data nodes could be log nodes. Every change would depend on those
+// few, and without one a full cluster would refuse the deletes that make room (I9).
+func listLogBlockers(observed Observation) (blockers []statusapi.UpgradeBlocker) {
+	workingCount := 0
+	for _, node := range observed.DataNodes {
+		switch {
+		case node.Tail == nil || node.State == "retired" || node.State == "replaced":
+		case node.Tail.ID != 0:
+			workingCount++
+		default:
+			blockers = append(blockers,
+				statusapi.UpgradeBlocker{Cause: statusapi.BlockerNoLog, Role: "data", Name: node.Name})
+		}
+	}
+	if workingCount >= observed.Map.GetReplicaCount() {
+		return nil
 	}
 	return blockers
 }

@@ -100,3 +100,24 @@ func TestOutdatedNodesReplaceTheAnonymousCallerInTheStatus(t *testing.T) {
 	require.Len(t, status.Upgrade.Blockers, len(status.DataNodes))
 	require.Regexp(t, `run release 0\.4\.0: data-0, .*, data-9, and 2 more$`, status.Advice[0].Problem)
 }
+
+func TestFormatWaitsUntilEnoughDataNodesHaveATailFile(t *testing.T) {
+	var gate Gate
+	observed := newObservation(t)
+	for number := range 4 {
+		observed.DataNodes = append(observed.DataNodes,
+			statusapi.DataNodeStatus{Name: fmt.Sprint("data-", number+1), State: "full", Tail: &statusapi.Tail{}})
+	}
+	observed.DataNodes[0].Tail.ID, observed.DataNodes[1].Tail.ID = 1, 2
+	upgrade := repeatCheck(t, &gate, observed, 2*quietCheckCount)
+	require.Equal(t, []statusapi.UpgradeBlocker{
+		{Cause: statusapi.BlockerNoLog, Role: "data", Name: "data-3"},
+		{Cause: statusapi.BlockerNoLog, Role: "data", Name: "data-4"},
+	}, upgrade.Blockers)
+	require.Contains(t, listAdvice(&upgrade)[0].Problem, "recovery log: data-3, data-4")
+
+	observed.DataNodes[2].Tail.ID = 3
+	repeatCheck(t, &gate, observed, quietCheckCount)
+	_, mustRaise := gate.Check(observed)
+	require.True(t, mustRaise)
+}

@@ -34,6 +34,7 @@ func NewCollector(buildStatus func() *statusapi.Status) prometheus.Collector {
 		}
 		blockerCounts := map[statusapi.BlockerCause]int{
 			statusapi.BlockerOutdated: 0, statusapi.BlockerDown: 0, statusapi.BlockerHold: 0,
+			statusapi.BlockerNoLog: 0,
 		}
 		for _, blocker := range status.Upgrade.Blockers {
 			blockerCounts[blocker.Cause]++

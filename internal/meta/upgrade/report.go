@@ -54,6 +54,7 @@ func (r *report) setMemberReleases(status *statusapi.Status) {
 		for _, member := range r.members {
 			if member.Name == node.Name {
 				status.MetaNodes[index].Release = member.Release
+				status.MetaNodes[index].MonitorAddress = member.MonitorAddress
 			}
 		}
 	}
@@ -84,6 +85,8 @@ func listAdvice(upgrade *statusapi.Upgrade) (advice []statusapi.Advice) {
 	}
 	add(statusapi.BlockerOutdated, "run release "+model.PreviousRelease, "restart them with the new binary", "")
 	add(statusapi.BlockerDown, "are down", "start them with the new binary, or remove them from the cluster", "")
+	add(statusapi.BlockerNoLog, "cannot create a file for the recovery log",
+		"delete objects or other files on their disks, or repair their --log-dir", "")
 	if upgrade.State == statusapi.UpgradeHeld {
 		add(statusapi.BlockerHold, "have --hold-format",
 			"finalize the upgrade once you will not return to release "+model.PreviousRelease,

@@ -60,8 +60,9 @@ func NewRunner(
 	return &Runner{index: index, server: server, listMembers: listMembers, logger: logger}
 }
 
-// Run makes the checks of one term that this node leads. client commits to its own group.
-func (r *Runner) Run(ctx context.Context, client *metaclient.Client) {
+// Run makes the checks of one term that this node leads. client commits to its own group, and buildStatus
+// returns nil once the term has ended.
+func (r *Runner) Run(ctx context.Context, client *metaclient.Client, buildStatus func() *statusapi.Status) {
 	defer r.lastReport.Store(nil)
 	var gate Gate
 	blockerLog := rate.Sometimes{Interval: logInterval}
@@ -74,6 +75,13 @@ func (r *Runner) Run(ctx context.Context, client *metaclient.Client) {
 		observed := Observation{
 			Format: state.Format, Members: members, Map: r.index.GetMap(),
 			IsRestoring: r.index.GetSettings().NeedsSalvage(state.Lineage),
+		}
+		if state.Format < model.NewestFormat {
+			status := buildStatus()
+			if status == nil {
+				return checkInterval
+			}
+			observed.DataNodes = status.DataNodes
 		}
 		since := checkedAt
 		checkedAt = time.Now()

@@ -5,13 +5,14 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"hash"
+	"strings"
 	"time"
 )
 
 const unsignedPayload = "UNSIGNED-PAYLOAD"
 
-// signer writes request heads with Signature Version 4. It derives the signing key once a second
-// and allocates nothing in between. It shares no code with the server, so that it also checks it.
+// signer writes request heads with Signature Version 4. It derives the signing key once a day
+// and otherwise allocates only a timestamp each second. It shares no code with the server, so that it also checks it.
 type signer struct {
 	target *Target
 
@@ -28,6 +29,9 @@ func (s *signer) setTime(now time.Time) {
 	}
 	s.unixSecond, s.timestamp = now.Unix(), now.UTC().Format("20060102T150405Z")
 	date := s.timestamp[:8]
+	if strings.HasPrefix(s.scope, date) {
+		return
+	}
 	s.scope = date + "/" + s.target.Region + "/s3/aws4_request"
 	s.mac = hmac.New(sha256.New, []byte("AWS4"+s.target.SecretAccessKey))
 	for _, part := range []string{date, s.target.Region, "s3", "aws4_request"} {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -34,16 +35,21 @@ func (c *checker) checkBlobs(ctx context.Context) ([]Holder, error) {
 	if state.Format >= model.Format5 {
 		logGeneration, logHolders = checkRecoveryLog(log, c.removedBefore)
 	}
-	holders, err := c.checkDisks(ctx, log.GenerationLog, logGeneration)
+	holders, err := c.checkDisks(ctx, log, state.Generation, logGeneration)
 	return append(holders, logHolders...), err
 }
 
 // checkDisks covers the blobs of the deleted objects, and all others that were deleted up to minGeneration.
 func (c *checker) checkDisks(
-	ctx context.Context, log []indexquery.GenerationEnd, minGeneration model.Generation,
+	ctx context.Context, snapshot indexquery.QueryResult, present, minGeneration model.Generation,
 ) ([]Holder, error) {
-	generation, isPurged := findPurgedGeneration(log, c.removedBefore.UnixMilli())
-	if !isPurged {
+	log := snapshot.GenerationLog
+	generation := findGeneration(log, c.removedBefore.UnixMilli(), present)
+	if holders, err := c.checkCopies(ctx, snapshot.StaleLabels, generation); err != nil || len(holders) > 0 {
+		return holders, err
+	}
+	generation = includeReleasedLabels(log, snapshot.StaleLabels, generation, present)
+	if !isPurged(log, generation) {
 		result, _, err := c.index.Query(ctx, indexquery.Query{Settings: true})
 		if err != nil {
 			return nil, err
@@ -59,6 +65,13 @@ func (c *checker) checkDisks(
 	placementMap, err := c.index.RefreshMap(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if placementMap.GetGroupCount() > 0 {
+		// A fragment of a failed attempt has at most the generation in which its last member was purged.
+		generation = findPurgeEnd(log, generation)
+		if holders, err := c.checkStripes(ctx, generation); err != nil || len(holders) > 0 {
+			return holders, err
+		}
 	}
 	nodes := slices.Collect(placementMap.Nodes())
 	holders := make([]Holder, len(nodes))
@@ -87,18 +100,29 @@ func checkGenerationTimes(log []indexquery.GenerationEnd, now time.Time) error {
 	return nil
 }
 
-// findPurgedGeneration returns a generation that is at least that of every deletion before a time, in
-// milliseconds since the Unix epoch. isPurged means that the blobs of all those deletions have left the index.
-func findPurgedGeneration(log []indexquery.GenerationEnd, before int64) (_ model.Generation, isPurged bool) {
+// findGeneration returns a generation that is at least that of every deletion before a time, in milliseconds since
+// the Unix epoch. present follows the last generation of log.
+func findGeneration(log []indexquery.GenerationEnd, before int64, present model.Generation) model.Generation {
 	// Leaders' clocks may differ, so the search starts from the newest generation.
-	first := len(log)
-	for first > 0 && log[first-1].Time >= before {
-		first--
+	generation := present
+	for index := len(log) - 1; index >= 0 && log[index].Time >= before; index-- {
+		generation = log[index].Generation
 	}
-	if first == len(log) {
-		return 0, false
+	return generation
+}
+
+// isPurged reports whether the blobs that were released up to generation have left the index.
+func isPurged(log []indexquery.GenerationEnd, generation model.Generation) bool {
+	return len(log) > 0 && log[len(log)-1].PurgedBelow > generation
+}
+
+// findPurgedGeneration returns the results of findGeneration and isPurged.
+func findPurgedGeneration(log []indexquery.GenerationEnd, before int64) (model.Generation, bool) {
+	const unfinished = math.MaxUint32
+	if generation := findGeneration(log, before, unfinished); generation != unfinished {
+		return generation, isPurged(log, generation)
 	}
-	return log[first].Generation, log[len(log)-1].PurgedBelow > log[first].Generation
+	return 0, false
 }
 
 // checkDataNode returns why node may hold an unindexed blob of generation or an earlier one, or nil.

@@ -3,9 +3,11 @@
 //
 //  1. A bucket with versioning, or a bucket of salvage, may keep it as a version (versions.go).
 //  2. Its blobs stay in the index for the grace period, and then on the data nodes until those have
-//     overwritten them (blobs.go).
+//     overwritten them (blobs.go). The parity of a stripe keeps them until it is rewritten (stripes.go).
+//     If a copy shares them, they keep its key and attributes until that copy is rewritten (copies.go).
 //  3. Its key and attributes stay in the metadata nodes' files until their next passes, and in every
 //     backup that was taken before those passes (metadata.go). The same holds for the recovery log (recovery_log.go).
+//     A backlog of events delays those passes (events.go).
 //  4. A mirror has its key until it has sent the delete, and the destination may keep it longer (mirrors.go).
 //
 // Only evidence counts: a node that does not answer is a holder.
@@ -55,9 +57,12 @@ const (
 	KindReplacedDisk HolderKind = "replaced_disk"
 	KindBucket       HolderKind = "bucket"
 	KindUpload       HolderKind = "upload"
+	KindCopy         HolderKind = "copy"
 	KindGracePeriod  HolderKind = "grace_period"
+	KindStripe       HolderKind = "stripe"
 	KindDataNode     HolderKind = "data_node"
 	KindMetadataNode HolderKind = "metadata_node"
+	KindEventBacklog HolderKind = "event_backlog"
 	KindRecoveryLog  HolderKind = "recovery_log"
 	KindBackup       HolderKind = "backup"
 	KindMirror       HolderKind = "mirror"

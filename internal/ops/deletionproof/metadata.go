@@ -20,6 +20,7 @@ func (c *checker) checkMetadata(ctx context.Context) (holders []Holder, err erro
 	if err != nil {
 		return nil, err
 	}
+	holders = c.listEventHolders(status.EventDestinations)
 	// A backup copies a member's files, so it is free of the deleted keys only if it began after erasedAt.
 	var erasedAt int64
 	for _, member := range status.MetaNodes {

@@ -10,10 +10,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/seal"
+	"photostore/internal/cluster/stripecode"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/ops/indexread"
 	"photostore/internal/ops/salvage"
@@ -75,14 +77,25 @@ func readDescriptorFromHolders(
 	ctx context.Context, index *metaclient.Client, placementMap *ring.Map, keys map[model.DataKeyID]*model.DataKey,
 	id model.BlobID,
 ) (*seal.Descriptor, error) {
-	partition := placementMap.LocateBlob(id)
+	storedID, err := findStoredID(ctx, index, placementMap, id)
+	if err != nil {
+		return nil, err
+	}
+	partition := placementMap.LocateBlob(storedID)
 	failures := fmt.Errorf("no data node has returned the descriptor of blob %s", id)
 	for _, holder := range partition.ListHolders() {
 		node := placementMap.GetNode(holder)
 		if !node.IsRunning() {
 			continue
 		}
-		stored, err := readRecord(ctx, index, node, wire.CopyPosition{Partition: partition.ID, ID: id})
+		stored, err := readRecord(ctx, index, node, wire.CopyPosition{Partition: partition.ID, ID: storedID})
+		if err == nil && storedID.IsFragment() {
+			// A fragment that was reconstructed has no descriptor, and so holds no attribute.
+			var member stripecode.Label
+			_, member, err = stripecode.DecodeLabel(
+				stripecode.Label{Bucket: stored.Bucket, Key: stored.Key, Descriptor: stored.Descriptor})
+			stored.Descriptor = member.Descriptor
+		}
 		var descriptor *seal.Descriptor
 		if err == nil {
 			_, descriptor, err = indexread.OpenDescriptor(stored, keys)
@@ -93,6 +106,21 @@ func readDescriptorFromHolders(
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", node.Name, err))
 	}
 	return nil, failures
+}
+
+// findStoredID returns the ID of the fragment that holds the blob id, or id if that has replicas.
+func findStoredID(
+	ctx context.Context, index *metaclient.Client, placementMap *ring.Map, id model.BlobID,
+) (model.BlobID, error) {
+	if placementMap.GetGroupCount() == 0 {
+		return id, nil
+	}
+	result, _, err := index.Query(ctx, indexquery.Query{Stripes: []model.BlobID{id}})
+	if err != nil || result.Stripes[0] == nil {
+		return id, err
+	}
+	stripe := result.Stripes[0]
+	return stripe.GetFragment(stripe.FindMember(id)).ID, nil
 }
 
 func readRecord(

@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,11 +22,15 @@ import (
 
 const (
 	testPartitionCount = 128
+	testEndPartition   = model.FirstSlotPartition + 2*model.GroupStride
 	// testPageSize makes every listing take several pages.
 	testPageSize = 2
 	// Blobs of oldGeneration are due for collection.
 	oldGeneration, testFloor, testGeneration = 1, 12, 20
 )
+
+// testCode is that of the only stripe group, whose slot s belongs to node s + 1.
+var testCode = model.StripeCode{DataCount: 2, ParityCount: 2}
 
 // fakeCluster is an index and four data nodes in memory. Nodes 1 to 3 own every partition at first.
 type fakeCluster struct {
@@ -42,10 +47,17 @@ type fakeCluster struct {
 	lineage           model.Lineage
 	copies            map[model.NodeID]map[model.BlobID]wire.CopyState
 	blobCount         int
+	// stripes has the stripe in which each coded blob lives. deepCheckCounts counts the reads of each blob.
+	stripes         map[model.BlobID]*model.Stripe
+	deepCheckCounts map[model.BlobID]int
 	// beforeCheck runs once, under mutex, before the next CheckCopies call is answered.
 	beforeCheck func()
+	// getCollectionProgress, if set, runs under mutex. Without it, the nodes answer like those of release 0.4.0.
+	getCollectionProgress func() wire.CollectionProgress
 	// failManifests makes the second page of manifests fail.
 	failManifests bool
+	// splitInterval, unless zero, is the number of manifests between two splits.
+	splitInterval int
 	// completingUploads become manifests just before the unlinked blobs are listed.
 	completingUploads []indexquery.Manifest
 }
@@ -55,6 +67,7 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 	c := &fakeCluster{
 		t: t, transport: rpctest.NewClient(t, credentials), collectionEnabled: true,
 		rows: map[model.BlobID]bool{}, copies: map[model.NodeID]map[model.BlobID]wire.CopyState{},
+		stripes: map[model.BlobID]*model.Stripe{}, deepCheckCounts: map[model.BlobID]int{},
 	}
 	for id := model.NodeID(1); id <= 4; id++ {
 		c.copies[id] = map[model.BlobID]wire.CopyState{}
@@ -76,6 +89,12 @@ func (c *fakeCluster) setOwners(ids ...model.NodeID) {
 	for id := range model.PartitionID(testPartitionCount) {
 		delta.Partitions = append(delta.Partitions, &ring.Partition{
 			ID: id, Owners: []ring.Owner{{Node: ids[0]}, {Node: ids[1]}, {Node: ids[2]}},
+		})
+	}
+	for slot := range testCode.GetSlotCount() {
+		delta.Partitions = append(delta.Partitions, &ring.Partition{
+			ID: model.GroupID(0).GetSlotPartition(slot), Code: testCode,
+			Owners: []ring.Owner{{Node: model.NodeID(slot + 1)}},
 		})
 	}
 	var err error
@@ -116,7 +135,7 @@ func listPage[Value any](
 	set map[model.BlobID]Value, from wire.CopyPosition, end model.PartitionID, limit int,
 ) (page []model.BlobRef, next *wire.CopyPosition) {
 	ids := slices.SortedFunc(maps.Keys(set), model.BlobID.Compare)
-	for partition := from.Partition; partition < end; partition++ {
+	for partition := from.Partition; partition < min(end, testEndPartition); partition++ {
 		for _, id := range ids {
 			if id.Partition(testPartitionCount) != partition ||
 				(partition == from.Partition && id.Compare(from.ID) < 0) {
@@ -146,6 +165,9 @@ func (c *fakeCluster) registerNode(server *rpc.Server, node model.NodeID) {
 			response := &wire.CheckCopiesResponse{}
 			for _, ref := range request.Blobs[:min(len(request.Blobs), testPageSize)] {
 				response.States = append(response.States, c.copies[node][ref.ID])
+				if request.Deep {
+					c.deepCheckCounts[ref.ID]++
+				}
 			}
 			return response, nil
 		})
@@ -155,6 +177,19 @@ func (c *fakeCluster) registerNode(server *rpc.Server, node model.NodeID) {
 			defer c.mutex.Unlock()
 			page, next := listPage(c.copies[node], request.From, request.EndPartition, testPageSize)
 			return &wire.ListCopiesResponse{Blobs: page, Next: next}, nil
+		})
+	wire.MethodGetCollectionProgress.Handle(server,
+		func(context.Context, *rpc.Empty) (*wire.CollectionProgress, error) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if c.getCollectionProgress == nil {
+				return nil, errors.New("unknown method")
+			}
+			return new(c.getCollectionProgress()), nil
+		})
+	wire.MethodListRecords.Handle(server,
+		func(context.Context, *wire.ListCopiesRequest) (*wire.ListRecordsResponse, error) {
+			return &wire.ListRecordsResponse{}, nil
 		})
 	wire.MethodReadCopyName.Handle(server,
 		func(_ context.Context, request *wire.ReadCopyNameRequest) (*wire.ReadCopyNameResponse, error) {
@@ -191,10 +226,14 @@ func (c *fakeCluster) answerQuery(query indexquery.Query) (result indexquery.Que
 		result.Settings = &model.Settings{CollectionEnabled: c.collectionEnabled}
 	case query.Manifests != nil:
 		start := len(query.Manifests.Cursor)
-		end := min(start+testPageSize, len(c.manifests))
+		until := cmp.Or(len(query.Manifests.Until), len(c.manifests))
+		end := min(start+testPageSize, until)
 		result.Manifests = &indexquery.ManifestPage{Manifests: slices.Clone(c.manifests[start:end])}
-		if end < len(c.manifests) {
+		if end < until {
 			result.Manifests.Next = make([]byte, end)
+		}
+		for split := c.splitInterval; split > 0 && split < len(c.manifests); split += c.splitInterval {
+			result.Manifests.Splits = append(result.Manifests.Splits, make([]byte, split))
 		}
 	case query.Resolve != nil:
 		for _, manifest := range c.manifests {
@@ -212,6 +251,16 @@ func (c *fakeCluster) answerQuery(query indexquery.Query) (result indexquery.Que
 		result.Partition = &indexquery.PartitionPage{Record: *c.placementMap.GetPartition(id), Blobs: page}
 		if next != nil {
 			result.Partition.Next = &next.ID
+		}
+	case query.Stripes != nil:
+		for _, id := range query.Stripes {
+			stripe, firstLiveShard := c.stripes[id], 0
+			if stripe != nil {
+				firstLiveShard = slices.IndexFunc(stripe.Members,
+					func(member model.BlobRef) bool { return c.stripes[member.ID] == stripe })
+			}
+			result.Stripes = append(result.Stripes, stripe)
+			result.FirstLiveShards = append(result.FirstLiveShards, uint8(firstLiveShard))
 		}
 	case query.Deletions != nil:
 		result.Deletions = &indexquery.DeletionPage{}

@@ -9,9 +9,10 @@ package fsck
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -34,13 +35,19 @@ type Options struct {
 	// MaxFindings bounds the listed findings of each kind. The counts are always complete.
 	MaxFindings int
 	// CollectionTimeout is how long a copy that is due for collection may remain before it counts as
-	// an orphan.
+	// an orphan. Unless it is zero, the audit also waits for a data node whose collection is behind.
 	CollectionTimeout time.Duration
+	// WorkerCount is the number of batches that are checked at once. Zero means one.
+	WorkerCount int
+	// MaxRate, unless zero, bounds the rows of the index that are read in a second.
+	MaxRate int
+	// ProgressFile, unless empty, stores the progress until the audit is complete. An audit continues from it.
+	ProgressFile string
 	// OnProgress, if set, receives the counts so far after each batch.
 	OnProgress func(objects, copies int64)
 }
 
-// audit is the state of one run.
+// audit is the state of one goroutine. A run merges the results of many.
 type audit struct {
 	// sweepEndsAt is the time from which Options.CollectionTimeout counts at the earliest.
 	sweepEndsAt time.Time
@@ -48,49 +55,15 @@ type audit struct {
 	index         Index
 	nodes         *nodeClient
 	options       Options
+	limiter       *rate.Limiter
 	report        Report
 	findingCounts map[Kind]int
 	// blobCount and referencedCopies count the blobs of the manifests and the copies found of them.
 	blobCount, referencedCopies int64
-}
-
-// Run audits the cluster. It changes nothing, although a data node repairs a copy that the audit
-// has shown to be corrupt. An error means that the index could not be read to its end.
-func Run(ctx context.Context, index Index, options Options) (*Report, error) {
-	a := &audit{
-		index:         index,
-		nodes:         newNodeClient(index.GetTransport()),
-		options:       options,
-		report:        Report{Findings: []Finding{}},
-		findingCounts: map[Kind]int{},
-	}
-	settings, state, err := a.runQuery(ctx, indexquery.Query{Settings: true})
-	if err != nil {
-		return nil, fmt.Errorf("read settings: %w", err)
-	}
-	a.report.CollectionEnabled = settings.Settings.CollectionEnabled
-	a.report.NeedsSalvage = settings.Settings.NeedsSalvage(state.Lineage)
-	a.sweepEndsAt = computeSweepEnd(settings.Settings, time.Now())
-	if err := a.walkManifests(ctx, a.checkManifestBatch); err != nil {
-		return nil, fmt.Errorf("check objects: %w", err)
-	}
-	if err := a.findOrphans(ctx); err != nil {
-		return nil, fmt.Errorf("check disks for orphans: %w", err)
-	}
-	// A cancelled call looks like an unreachable node, so the counts would be wrong.
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	a.report.Pending = max(0, a.report.Copies-a.referencedCopies-a.report.Orphans)
-	a.report.UnreachableNodes = a.nodes.describeFailures()
-	sortFindings(a.report.Findings)
-	return &a.report, nil
-}
-
-func (a *audit) reportProgress() {
-	if a.options.OnProgress != nil {
-		a.options.OnProgress(a.report.Objects, a.report.Copies)
-	}
+	// verifiesStripes makes a deep check of a blob read every fragment of its stripe.
+	verifiesStripes bool
+	// unindexedStripes has the stripes of each of their members. It is nil until a lost blob needs it.
+	unindexedStripes map[model.BlobRef][]*FoundStripe
 }
 
 // runQuery returns the answer to one query, or its error.
@@ -127,5 +100,5 @@ func getNodeNames(placementMap *ring.Map, ids []model.NodeID) []string {
 		}
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }

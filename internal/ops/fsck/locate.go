@@ -19,36 +19,60 @@ const MaxVerifiedObjectBytes = 64 << 20
 // Location says where a version of an object is stored. Its JSON form is the output of
 // `object locate --json`.
 type Location struct {
-	Bucket     string    `json:"bucket"`
-	Key        string    `json:"key"`
-	VersionID  string    `json:"version_id"`
-	Size       int64     `json:"size"`
-	ETag       string    `json:"etag"`
-	ModifiedAt time.Time `json:"modified_at"`
-	// Nodes are the sorted names of the data nodes that have shown an intact copy of one of the blobs.
+	Bucket       string    `json:"bucket"`
+	Key          string    `json:"key"`
+	VersionID    string    `json:"version_id"`
+	Size         int64     `json:"size"`
+	ETag         string    `json:"etag"`
+	ModifiedAt   time.Time `json:"modified_at"`
+	StorageClass string    `json:"storage_class"`
+	// Nodes are the sorted names of the data nodes that have shown an intact copy of a blob or of a fragment.
 	Nodes        []string `json:"nodes"`
 	ReplicaCount int      `json:"replicas"`
-	// IntactCopyCount is the fewest intact copies that a blob has, or ReplicaCount for an empty object.
+	// IntactCopyCount is the fewest intact copies that a blob has, and at most ReplicaCount. A coded blob has as many
+	// as the fragments whose loss would make it unreadable.
 	IntactCopyCount int `json:"intact_copies"`
+	// WeakestStripe has the fewest spare fragments. It is nil without a coded blob, or if another lacks replicas.
+	WeakestStripe *StripeLocation `json:"weakest_stripe,omitempty"`
 	// IsVerified means that the nodes have read every byte, and not only looked the blobs up.
 	IsVerified bool           `json:"verified"`
 	Blobs      []BlobLocation `json:"blobs"`
 }
 
-// BlobLocation lists the copies of one blob.
+// BlobLocation lists the copies of one blob, or those of the fragments of its stripe.
 type BlobLocation struct {
-	ID        string            `json:"id"`
-	Size      int64             `json:"size"`
+	ID   string `json:"id"`
+	Size int64  `json:"size"`
+	// Partition is that of a coded blob's own fragment.
 	Partition model.PartitionID `json:"partition"`
-	Copies    []CopyLocation    `json:"copies"`
+	// Stripe is nil for a blob with replicas.
+	Stripe *StripeLocation `json:"stripe,omitempty"`
+	Copies []CopyLocation  `json:"copies"`
 }
 
-// CopyLocation is what one holder of a blob's partition answered.
+// StripeLocation describes the stripe of a coded blob.
+type StripeLocation struct {
+	ID   string `json:"id"`
+	Code string `json:"code"`
+	// Any RequiredFragmentCount of the fragments give the blob, and so does its own.
+	FragmentCount         int `json:"fragments"`
+	IntactFragmentCount   int `json:"intact_fragments"`
+	RequiredFragmentCount int `json:"required_fragments"`
+}
+
+func (s *StripeLocation) countSpareFragments() int {
+	return s.IntactFragmentCount - s.RequiredFragmentCount
+}
+
+// CopyLocation is what one holder of a partition answered.
 type CopyLocation struct {
-	Node string `json:"node"`
-	Zone string `json:"zone"`
-	Rack string `json:"rack"`
-	Host string `json:"host"`
+	// Content is "replica", or for a fragment "own", "parity" or "neighbour".
+	Content   string            `json:"content"`
+	Partition model.PartitionID `json:"partition"`
+	Node      string            `json:"node"`
+	Zone      string            `json:"zone"`
+	Rack      string            `json:"rack"`
+	Host      string            `json:"host"`
 	// State is "intact", "corrupt", "missing" or "unreachable".
 	State string `json:"state"`
 }
@@ -65,8 +89,12 @@ func LocateObject(ctx context.Context, index Index, bucket, key, versionID strin
 	if err != nil {
 		return nil, err
 	}
-	placementMap, err := index.RefreshMap(ctx)
-	if err != nil {
+	a := &audit{index: index, nodes: newNodeClient(index.GetTransport()), verifiesStripes: true}
+	a.options.Deep = isDeep || object.Size <= MaxVerifiedObjectBytes
+	blobs := newStoredBlobs(object.Blobs)
+	placementMap, err := a.checkHolders(ctx, blobs)
+	// A cancelled call looks like an unreachable node.
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
 	location := &Location{
@@ -78,21 +106,17 @@ func LocateObject(ctx context.Context, index Index, bucket, key, versionID strin
 		ModifiedAt:      time.UnixMilli(object.ModifiedAt).UTC(),
 		ReplicaCount:    placementMap.GetReplicaCount(),
 		IntactCopyCount: placementMap.GetReplicaCount(),
-		IsVerified:      isDeep || object.Size <= MaxVerifiedObjectBytes,
+		IsVerified:      a.options.Deep,
+		StorageClass:    object.StorageClass.String(),
 		Nodes:           []string{},
 		Blobs:           []BlobLocation{},
 	}
-	blobs := make([]*blobCopies, len(object.Blobs))
-	for position, ref := range object.Blobs {
-		blobs[position] = &blobCopies{ref: ref, nodes: placementMap.LocateBlob(ref.ID).ListHolders()}
-	}
-	newNodeClient(index.GetTransport()).checkCopies(ctx, placementMap, blobs, location.IsVerified)
-	// A cancelled call looks like an unreachable node.
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
 	for _, blob := range blobs {
 		location.addBlob(placementMap, blob)
+	}
+	if slices.ContainsFunc(blobs,
+		func(blob *storedBlob) bool { return blob.stripe == nil && !blob.isComplete(placementMap) }) {
+		location.WeakestStripe = nil
 	}
 	slices.Sort(location.Nodes)
 	location.Nodes = slices.Compact(location.Nodes)
@@ -127,21 +151,46 @@ func resolveVersion(
 	return result.Object, ids, err
 }
 
-func (l *Location) addBlob(placementMap *ring.Map, blob *blobCopies) {
+func (l *Location) addBlob(placementMap *ring.Map, blob *storedBlob) {
 	added := BlobLocation{
 		ID:        blob.ref.ID.String(),
 		Size:      int64(blob.ref.Size),
-		Partition: placementMap.LocateBlob(blob.ref.ID).ID,
+		Partition: placementMap.LocateBlob(blob.parts[0].ref.ID).ID,
 	}
-	for position, id := range blob.nodes {
-		node, state := placementMap.GetNode(id), blob.states[position]
-		added.Copies = append(added.Copies, CopyLocation{
-			Node: node.Name, Zone: node.Zone, Rack: node.Rack, Host: node.Host, State: copyStateNames[state],
-		})
-		if state == wire.CopyPresent {
-			l.Nodes = append(l.Nodes, node.Name)
+	for index, part := range blob.parts {
+		for position, id := range part.nodes {
+			node, state := placementMap.GetNode(id), part.states[position]
+			added.Copies = append(added.Copies, CopyLocation{
+				Content: blob.describePart(index), Partition: placementMap.LocateBlob(part.ref.ID).ID,
+				Node: node.Name, Zone: node.Zone, Rack: node.Rack, Host: node.Host, State: copyStateNames[state],
+			})
+			if state == wire.CopyPresent {
+				l.Nodes = append(l.Nodes, node.Name)
+			}
 		}
 	}
-	l.IntactCopyCount = min(l.IntactCopyCount, blob.countState(wire.CopyPresent))
-	l.Blobs = append(l.Blobs, added)
+	intactCount := blob.parts[0].countState(wire.CopyPresent)
+	if stripe := blob.stripe; stripe != nil {
+		added.Stripe = &StripeLocation{
+			ID: stripe.ID.String(), Code: stripe.Code.String(), FragmentCount: len(blob.parts),
+			IntactFragmentCount: blob.countParts(hasIntactCopy), RequiredFragmentCount: len(stripe.Members),
+		}
+		intactCount = max(intactCount, added.Stripe.countSpareFragments()+1)
+		if l.WeakestStripe == nil || added.Stripe.countSpareFragments() < l.WeakestStripe.countSpareFragments() {
+			l.WeakestStripe = added.Stripe
+		}
+	}
+	l.IntactCopyCount, l.Blobs = min(l.IntactCopyCount, intactCount), append(l.Blobs, added)
+}
+
+func (b *storedBlob) describePart(index int) string {
+	switch {
+	case b.stripe == nil:
+		return "replica"
+	case index == 0:
+		return "own"
+	case index <= int(b.stripe.Code.ParityCount):
+		return "parity"
+	}
+	return "neighbour"
 }

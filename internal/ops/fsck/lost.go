@@ -6,36 +6,65 @@ import (
 	"slices"
 	"sync"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
 )
 
-// findLostBlobs returns the blobs of which none of nodes has a valid copy. Every node reads and verifies the copies
-// that it has, so pass only blobs that their holders lack.
-func (c *nodeClient) findLostBlobs(
-	ctx context.Context, nodes []*ring.Node, refs []model.BlobRef,
-) map[model.BlobID]struct{} {
-	lost := map[model.BlobID]struct{}{}
-	for _, ref := range refs {
-		lost[ref.ID] = struct{}{}
+// searchNodes adds the intact copies on nodes to parts. Every node reads and verifies the copies that it has, so pass
+// only parts that their holders lack.
+func (c *nodeClient) searchNodes(ctx context.Context, nodes []*ring.Node, parts []*blobCopies) {
+	partsByRef := map[model.BlobRef][]*blobCopies{}
+	for _, part := range parts {
+		partsByRef[part.ref] = append(partsByRef[part.ref], part)
 	}
+	refs := slices.Collect(maps.Keys(partsByRef))
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range nodes {
 		calls.Go(func() {
 			c.checkCopiesOnNode(ctx, node, refs, true, func(index int, state wire.CopyState) {
-				if state == wire.CopyPresent {
-					mutex.Lock()
-					defer mutex.Unlock()
-					delete(lost, refs[index].ID)
+				if state != wire.CopyPresent {
+					return
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				for _, part := range partsByRef[refs[index]] {
+					part.nodes, part.states = append(slices.Clip(part.nodes), node.ID), append(part.states, state)
 				}
 			})
 		})
 	}
 	calls.Wait()
-	return lost
+}
+
+// BlobSource says where the intact copies of a blob were found.
+type BlobSource struct {
+	Ref model.BlobRef
+	// Nodes have replicas. It is empty if Stripe is set.
+	Nodes  []model.NodeID
+	Stripe *FoundStripe
+}
+
+func (b *storedBlob) describeSource() BlobSource {
+	isIntact := func(state wire.CopyState) bool { return state == wire.CopyPresent }
+	if b.stripe == nil {
+		return BlobSource{Ref: b.ref, Nodes: b.parts[0].selectNodes(isIntact)}
+	}
+	found := &FoundStripe{Stripe: b.stripe, Nodes: make([][]model.NodeID, b.stripe.Code.GetSlotCount())}
+	for _, part := range b.parts {
+		found.Nodes[b.stripe.FindShard(part.ref.ID)] = part.selectNodes(isIntact)
+	}
+	return BlobSource{Ref: b.ref, Stripe: found}
+}
+
+// DisplacedVersion is a version whose bytes all exist, but some of them only in stripes that the index lacks.
+type DisplacedVersion struct {
+	LostVersion
+	// Sources has an element for each blob.
+	Sources []BlobSource
 }
 
 // LostVersion is a version with a blob that no data node has shown.
@@ -48,10 +77,10 @@ type LostVersion struct {
 
 // Losses is one batch of the results of WalkLosses.
 type Losses struct {
-	Versions []LostVersion
+	Versions  []LostVersion
+	Displaced []DisplacedVersion
 	// Uploads are the unfinished uploads that have a lost blob.
 	Uploads []model.UploadID
-	Blobs   []model.BlobID
 	// UnreachableNodes is as in Report. Those nodes may still hold the blobs.
 	UnreachableNodes map[string]string
 	// UnansweredNodes are those nodes, and the replaced disks that did not answer.
@@ -73,73 +102,121 @@ func WalkLosses(ctx context.Context, index Index, onProgress func(objectCount in
 	if err != nil {
 		return err
 	}
-	return a.walkManifests(ctx, func(ctx context.Context, manifests []indexquery.Manifest) error {
-		losses, err := a.findLostVersions(ctx, manifests)
-		a.report.Objects += int64(len(manifests))
+	return a.walkManifests(ctx, manifestRange{}, func(ctx context.Context, batch manifestBatch) error {
+		losses, err := a.findLostVersions(ctx, batch.manifests)
+		a.report.Objects += int64(len(batch.manifests))
 		onProgress(a.report.Objects)
-		if err != nil || len(losses.Versions) == 0 {
+		if err != nil || len(losses.Versions)+len(losses.Displaced) == 0 {
 			return err
 		}
 		return visit(losses)
 	})
 }
 
-func (a *audit) findLostVersions(ctx context.Context, manifests []indexquery.Manifest) (Losses, error) {
+func (a *audit) findLostVersions(ctx context.Context, manifests []indexquery.Manifest) (losses Losses, _ error) {
 	objects, blobs := prepareObjects(manifests)
-	lost, err := a.searchAllNodes(ctx, blobs)
+	placementMap, err := a.searchAllNodes(ctx, blobs)
 	if err != nil {
-		return Losses{}, err
+		return losses, err
 	}
-	losses := Losses{
-		Blobs:            slices.Collect(maps.Keys(lost)),
-		UnreachableNodes: a.nodes.describeFailures(), UnansweredNodes: a.nodes.listFailedNodes(),
+	isUnreadable := func(blob *storedBlob) bool { return !blob.isReadable() }
+	objects = slices.DeleteFunc(objects,
+		func(object checkedObject) bool { return !slices.ContainsFunc(object.blobs, isUnreadable) })
+	if err := a.useUnindexedStripes(ctx, placementMap, blobs); err != nil {
+		return losses, err
 	}
-	objects = slices.DeleteFunc(objects, func(object checkedObject) bool {
-		return !slices.ContainsFunc(object.manifest.Blobs, func(ref model.BlobRef) bool {
-			_, isLost := lost[ref.ID]
-			return isLost
-		})
-	})
+	losses.UnreachableNodes, losses.UnansweredNodes = a.nodes.describeFailures(), a.nodes.listFailedNodes()
 	err = a.visitExistingObjects(ctx, objects, func(object checkedObject) {
-		losses.Versions = append(losses.Versions,
-			LostVersion{Bucket: object.manifest.Bucket, Object: object.version, VersionID: object.versionID})
+		version := LostVersion{Bucket: object.manifest.Bucket, Object: object.version, VersionID: object.versionID}
+		if slices.ContainsFunc(object.blobs, isUnreadable) {
+			losses.Versions = append(losses.Versions, version)
+			return
+		}
+		displaced := DisplacedVersion{LostVersion: version}
+		for _, blob := range object.blobs {
+			displaced.Sources = append(displaced.Sources, blob.describeSource())
+		}
+		losses.Displaced = append(losses.Displaced, displaced)
 	})
 	return losses, err
 }
 
+// findLostUploads ignores the stripes that the index lacks. An upload in those was completed, and salvage exports it.
 func (a *audit) findLostUploads(ctx context.Context, cursor []byte) (losses Losses, next []byte, err error) {
 	result, _, err := a.runQuery(ctx, indexquery.Query{UnlinkedBlobs: &indexquery.UnlinkedBlobsQuery{Cursor: cursor}})
 	if err != nil {
 		return losses, nil, err
 	}
 	page, uploads := result.UnlinkedBlobs, map[model.BlobID]model.UploadID{}
-	var blobs []*blobCopies
+	var blobs []*storedBlob
 	for index, upload := range page.Uploads {
 		if ref := page.Blobs[index]; upload != 0 {
-			blobs, uploads[ref.ID] = append(blobs, &blobCopies{ref: ref}), upload
+			blobs, uploads[ref.ID] = append(blobs, &storedBlob{ref: ref}), upload
 		}
 	}
-	lost, err := a.searchAllNodes(ctx, blobs)
-	for id := range lost {
-		losses.Blobs, losses.Uploads = append(losses.Blobs, id), append(losses.Uploads, uploads[id])
+	if _, err := a.searchAllNodes(ctx, blobs); err != nil {
+		return losses, nil, err
+	}
+	for _, blob := range blobs {
+		if !blob.isReadable() {
+			losses.Uploads = append(losses.Uploads, uploads[blob.ref.ID])
+		}
 	}
 	losses.UnreachableNodes, losses.UnansweredNodes = a.nodes.describeFailures(), a.nodes.listFailedNodes()
-	return losses, page.Next, err
+	return losses, page.Next, nil
 }
 
-// searchAllNodes returns the blobs that neither their holders nor any other node has.
-func (a *audit) searchAllNodes(ctx context.Context, blobs []*blobCopies) (map[model.BlobID]struct{}, error) {
+// WalkLostDeletions passes to visit the blobs that are pending deletion and have no valid copy, together with the nodes
+// that did not answer. It needs model.Format5.
+func WalkLostDeletions(
+	ctx context.Context, index Index, visit func(lost []*indexcmd.PurgeLostBlobs, unansweredNodes []*ring.Node) error,
+) error {
+	a := &audit{index: index, nodes: newNodeClient(index.GetTransport())}
+	for cursor, hasMore := []byte(nil), true; hasMore; hasMore = len(cursor) > 0 {
+		query := &indexquery.UnlinkedBlobsQuery{Cursor: cursor, PendingOnly: true}
+		result, _, err := a.runQuery(ctx, indexquery.Query{UnlinkedBlobs: query})
+		if err != nil {
+			return err
+		}
+		page := result.UnlinkedBlobs
+		blobs := make([]*storedBlob, len(page.PendingRows))
+		for position := range blobs {
+			blobs[position] = &storedBlob{ref: page.Blobs[position]}
+		}
+		if _, err := a.searchAllNodes(ctx, blobs); err != nil {
+			return err
+		}
+		var lost []*indexcmd.PurgeLostBlobs
+		for position, blob := range blobs {
+			if blob.isReadable() {
+				continue
+			}
+			if row := page.PendingRows[position]; len(lost) == 0 || lost[len(lost)-1].Row != row {
+				lost = append(lost, &indexcmd.PurgeLostBlobs{Row: row})
+			}
+			lost[len(lost)-1].IDs = append(lost[len(lost)-1].IDs, blob.ref.ID)
+		}
+		if err := visit(lost, a.nodes.listFailedNodes()); err != nil {
+			return err
+		}
+		cursor = page.Next
+	}
+	return nil
+}
+
+// searchAllNodes is checkHolders, and then asks every node for what the holders lack of the unreadable blobs.
+func (a *audit) searchAllNodes(ctx context.Context, blobs []*storedBlob) (*ring.Map, error) {
 	placementMap, err := a.checkHolders(ctx, blobs)
 	if err != nil {
 		return nil, err
 	}
-	var refs []model.BlobRef
+	var missing []*blobCopies
 	for _, blob := range blobs {
-		if blob.countState(wire.CopyPresent) == 0 {
-			refs = append(refs, blob.ref)
+		if !blob.isReadable() {
+			missing = append(missing, slices.DeleteFunc(slices.Clone(blob.parts), hasIntactCopy)...)
 		}
 	}
-	lost := a.nodes.findLostBlobs(ctx, slices.Collect(placementMap.Nodes()), refs)
+	a.nodes.searchNodes(ctx, slices.Collect(placementMap.Nodes()), missing)
 	// A cancelled call looks like an unreachable node.
-	return lost, ctx.Err()
+	return placementMap, ctx.Err()
 }

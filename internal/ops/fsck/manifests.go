@@ -24,19 +24,30 @@ const (
 // checkedObject is a manifest and what the nodes hold of it.
 type checkedObject struct {
 	manifest *indexquery.Manifest
-	blobs    []blobCopies
+	blobs    []*storedBlob
 	// visitExistingObjects sets version, and versionID to the ID that S3 clients see.
 	version   *model.Object
 	versionID string
 }
 
+// manifestRange is the part of the walk from Cursor to Until. Empty values are its start and its end.
+type manifestRange struct{ Cursor, Until []byte }
+
+// manifestBatch has the cursor that follows its manifests, which is empty at the end of the range.
+type manifestBatch struct {
+	manifests []indexquery.Manifest
+	next      []byte
+}
+
 // walkManifests reads the next batch of manifests while visit handles the previous one.
-func (a *audit) walkManifests(ctx context.Context, visit func(context.Context, []indexquery.Manifest) error) error {
+func (a *audit) walkManifests(
+	ctx context.Context, walked manifestRange, visit func(context.Context, manifestBatch) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
-	batches := make(chan []indexquery.Manifest)
+	batches := make(chan manifestBatch)
 	group.Go(func() error {
 		defer close(batches)
-		return a.readManifests(ctx, batches)
+		return a.readManifests(ctx, walked, batches)
 	})
 	group.Go(func() error {
 		for batch := range batches {
@@ -49,50 +60,53 @@ func (a *audit) walkManifests(ctx context.Context, visit func(context.Context, [
 	return group.Wait()
 }
 
-func (a *audit) readManifests(ctx context.Context, batches chan<- []indexquery.Manifest) error {
-	var batch []indexquery.Manifest
-	var cursor []byte
+func (a *audit) readManifests(ctx context.Context, walked manifestRange, batches chan<- manifestBatch) error {
+	batch := manifestBatch{next: walked.Cursor}
+	var pages [][]indexquery.Manifest
 	for batchSize := 0; ; {
 		result, _, err := a.runQuery(ctx, indexquery.Query{
-			Manifests: &indexquery.ManifestsQuery{Cursor: cursor, Limit: wire.MaxAuditCount},
+			Manifests: &indexquery.ManifestsQuery{Cursor: batch.next, Until: walked.Until, Limit: wire.MaxAuditCount},
 		})
 		if err != nil {
 			return err
 		}
-		cursor = result.Manifests.Next
+		pages, batch.next = append(pages, result.Manifests.Manifests), result.Manifests.Next
 		for _, manifest := range result.Manifests.Manifests {
-			batch, batchSize = append(batch, manifest), batchSize+max(1, len(manifest.Blobs))
+			batchSize += max(1, len(manifest.Blobs))
 		}
-		if batchSize >= manifestBatchSize || len(cursor) == 0 {
+		if batchSize >= manifestBatchSize || len(batch.next) == 0 {
+			batch.manifests = slices.Concat(pages...)
 			select {
 			case batches <- batch:
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			batch, batchSize = nil, 0
+			pages, batchSize = nil, 0
 		}
-		if len(cursor) == 0 {
+		if len(batch.next) == 0 {
 			return nil
 		}
 	}
 }
 
-// prepareObjects returns an unchecked object for each manifest, and pointers to all their blobs.
-func prepareObjects(manifests []indexquery.Manifest) (objects []checkedObject, blobs []*blobCopies) {
-	objects = make([]checkedObject, len(manifests))
+// prepareObjects returns an unchecked object for each manifest, and all their blobs.
+func prepareObjects(manifests []indexquery.Manifest) (objects []checkedObject, blobs []*storedBlob) {
+	refs := make([]model.BlobRef, 0, len(manifests))
 	for index := range manifests {
-		object := checkedObject{manifest: &manifests[index], blobs: make([]blobCopies, len(manifests[index].Blobs))}
-		for blobIndex, ref := range object.manifest.Blobs {
-			object.blobs[blobIndex].ref = ref
-			blobs = append(blobs, &object.blobs[blobIndex])
-		}
-		objects[index] = object
+		refs = append(refs, manifests[index].Blobs...)
+	}
+	objects, blobs = make([]checkedObject, len(manifests)), newStoredBlobs(refs)
+	// The caller may reorder blobs.
+	remaining := slices.Clone(blobs)
+	for index := range manifests {
+		blobCount := len(manifests[index].Blobs)
+		objects[index] = checkedObject{manifest: &manifests[index], blobs: remaining[:blobCount:blobCount]}
+		remaining = remaining[blobCount:]
 	}
 	return objects, blobs
 }
 
 func (a *audit) checkManifestBatch(ctx context.Context, manifests []indexquery.Manifest) error {
-	defer a.reportProgress()
 	objects, blobs := prepareObjects(manifests)
 	placementMap, err := a.checkHolders(ctx, blobs)
 	if err != nil {
@@ -101,44 +115,16 @@ func (a *audit) checkManifestBatch(ctx context.Context, manifests []indexquery.M
 	a.report.Objects += int64(len(objects))
 	a.blobCount += int64(len(blobs))
 	for _, blob := range blobs {
-		a.referencedCopies += int64(blob.countState(wire.CopyPresent) + blob.countState(wire.CopyCorrupt))
+		for _, part := range blob.parts[:blob.ownedCount] {
+			a.referencedCopies += int64(part.countState(wire.CopyPresent) + part.countState(wire.CopyCorrupt))
+		}
 	}
 	suspects := slices.DeleteFunc(objects, func(object checkedObject) bool {
-		return !slices.ContainsFunc(object.blobs, func(blob blobCopies) bool {
-			return blob.countState(wire.CopyPresent) < placementMap.GetReplicaCount() ||
-				blob.countState(wire.CopyCorrupt) > 0
+		return !slices.ContainsFunc(object.blobs, func(blob *storedBlob) bool {
+			return !blob.isComplete(placementMap) || len(selectNodes(blob.parts, isCorrupt)) > 0
 		})
 	})
 	return a.visitExistingObjects(ctx, suspects, func(object checkedObject) { a.recordObject(placementMap, object) })
-}
-
-// checkHolders sets the holders of each blob and the states of their copies.
-//
-// A holder never deletes a copy of an indexed blob (invariant I5), so a shortage of copies is real
-// if the holders were the same before and after they were asked. Otherwise the blob is checked again.
-func (a *audit) checkHolders(ctx context.Context, blobs []*blobCopies) (*ring.Map, error) {
-	placementMap, err := a.index.RefreshMap(ctx)
-	for err == nil && len(blobs) > 0 {
-		for _, blob := range blobs {
-			blob.nodes = placementMap.LocateBlob(blob.ref.ID).ListHolders()
-		}
-		a.nodes.checkCopies(ctx, placementMap, blobs, a.options.Deep)
-		previous := placementMap
-		placementMap, err = a.index.RefreshMap(ctx)
-		if err != nil {
-			break
-		}
-		var moved []*blobCopies
-		for _, blob := range blobs {
-			before, after := previous.LocateBlob(blob.ref.ID), placementMap.LocateBlob(blob.ref.ID)
-			if blob.countState(wire.CopyPresent) < placementMap.GetReplicaCount() &&
-				!slices.Equal(before.ListHolders(), after.ListHolders()) {
-				moved = append(moved, blob)
-			}
-		}
-		blobs = moved
-	}
-	return placementMap, err
 }
 
 // visitExistingObjects visits the suspects that are still in the index with the same blobs. The others
@@ -180,7 +166,7 @@ func formatVersionID(ids *model.IDCodec, version *model.Object) string {
 
 func (a *audit) recordObject(placementMap *ring.Map, object checkedObject) {
 	kinds := map[Kind]bool{}
-	addFinding := func(kind Kind, blob *blobCopies, nodes []model.NodeID) {
+	addFinding := func(kind Kind, blob *storedBlob, nodes []model.NodeID) {
 		kinds[kind] = true
 		if a.reserveFinding(kind) {
 			a.report.Findings = append(a.report.Findings, Finding{
@@ -190,17 +176,16 @@ func (a *audit) recordObject(placementMap *ring.Map, object checkedObject) {
 			})
 		}
 	}
-	for index := range object.blobs {
-		blob := &object.blobs[index]
-		if nodes := blob.selectNodes(func(state wire.CopyState) bool {
-			return state == wire.CopyCorrupt
-		}); len(nodes) > 0 {
+	for _, blob := range object.blobs {
+		if nodes := selectNodes(blob.parts[:blob.ownedCount], isCorrupt); len(nodes) > 0 {
 			a.report.Corrupt += int64(len(nodes))
 			addFinding(KindCorrupt, blob, nodes)
 		}
-		if blob.countState(wire.CopyPresent) < placementMap.GetReplicaCount() {
+		if !blob.isComplete(placementMap) {
+			shortParts := slices.DeleteFunc(slices.Clone(blob.parts),
+				func(part *blobCopies) bool { return !lacksCopies(placementMap, part) })
 			addFinding(classifyShortage(placementMap, blob), blob,
-				blob.selectNodes(func(state wire.CopyState) bool { return state != wire.CopyPresent }))
+				selectNodes(shortParts, func(state wire.CopyState) bool { return state != wire.CopyPresent }))
 		}
 	}
 	if kinds[KindDangling] {
@@ -210,14 +195,20 @@ func (a *audit) recordObject(placementMap *ring.Map, object checkedObject) {
 	}
 }
 
-// classifyShortage classifies a blob with fewer than N valid copies. A node that did not answer may
+// classifyShortage classifies a blob that lacks a replica or a fragment. A node that did not answer may
 // still hold one, unless its disk has been replaced.
-func classifyShortage(placementMap *ring.Map, blob *blobCopies) Kind {
-	for index, state := range blob.states {
-		node := placementMap.GetNode(blob.nodes[index])
-		if state == wire.CopyPresent || (state == copyUnknown && node != nil && node.State != ring.NodeReplaced) {
-			return KindUnderReplicated
+func classifyShortage(placementMap *ring.Map, blob *storedBlob) Kind {
+	mayExist := func(part *blobCopies) bool {
+		for index, state := range part.states {
+			node := placementMap.GetNode(part.nodes[index])
+			if state == wire.CopyPresent || (state == copyUnknown && node != nil && node.State != ring.NodeReplaced) {
+				return true
+			}
 		}
+		return false
+	}
+	if blob.isReadableFrom(mayExist) {
+		return KindUnderReplicated
 	}
 	return KindDangling
 }

@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -60,7 +61,10 @@ func callNode[Request, Response any](
 		if time.Since(startTime) > retryWindow || node.Health.IsDown || wait.Sleep(ctx, retryDelay) != nil {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			c.failures[node.ID] = nodeFailure{node: node, err: err}
+			// A cancelled call says nothing about the node, and other workers may continue.
+			if ctx.Err() == nil {
+				c.failures[node.ID] = nodeFailure{node: node, err: err}
+			}
 			return nil
 		}
 	}
@@ -68,6 +72,8 @@ func callNode[Request, Response any](
 
 // describeFailures leaves out the replaced nodes, whose names belong to other disks now.
 func (c *nodeClient) describeFailures() map[string]string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	descriptions := map[string]string{}
 	for _, failure := range c.failures {
 		if failure.node.State != ring.NodeReplaced {
@@ -116,20 +122,36 @@ func isStored(state wire.CopyState) bool {
 	return state == wire.CopyPresent || state == wire.CopyCorrupt
 }
 
+func isCorrupt(state wire.CopyState) bool { return state == wire.CopyCorrupt }
+
 // checkCopies sets the states of the blobs. It asks all nodes in parallel, one call at a time each.
 func (c *nodeClient) checkCopies(ctx context.Context, placementMap *ring.Map, blobs []*blobCopies, deep bool) {
-	refs, states := map[model.NodeID][]model.BlobRef{}, map[model.NodeID][]*wire.CopyState{}
+	// The copies are numbered in the order of blobs. A node's request has its copies in the same order.
+	var copyCount int
+	var countsByNode []int
 	for _, blob := range blobs {
-		blob.states = make([]wire.CopyState, len(blob.nodes))
-		for index, id := range blob.nodes {
-			blob.states[index] = copyUnknown
-			refs[id], states[id] = append(refs[id], blob.ref), append(states[id], &blob.states[index])
+		copyCount += len(blob.nodes)
+		for _, id := range blob.nodes {
+			countsByNode = append(countsByNode, make([]int, max(0, int(id)+1-len(countsByNode)))...)
+			countsByNode[id]++
+		}
+	}
+	refs, copyNumbers := make([][]model.BlobRef, len(countsByNode)), make([][]int32, len(countsByNode))
+	for id, count := range countsByNode {
+		refs[id], copyNumbers[id] = make([]model.BlobRef, 0, count), make([]int32, 0, count)
+	}
+	states, number := slices.Repeat([]wire.CopyState{copyUnknown}, copyCount), int32(0)
+	for _, blob := range blobs {
+		blob.states = states[number:][:len(blob.nodes):len(blob.nodes)]
+		for _, id := range blob.nodes {
+			refs[id], copyNumbers[id] = append(refs[id], blob.ref), append(copyNumbers[id], number)
+			number++
 		}
 	}
 	var calls sync.WaitGroup
 	for id := range refs {
-		if node := placementMap.GetNode(id); node != nil {
-			setState := func(index int, state wire.CopyState) { *states[id][index] = state }
+		if node := placementMap.GetNode(model.NodeID(id)); node != nil && len(refs[id]) > 0 {
+			setState := func(index int, state wire.CopyState) { states[copyNumbers[id][index]] = state }
 			calls.Go(func() { c.checkCopiesOnNode(ctx, node, refs[id], deep, setState) })
 		}
 	}
@@ -159,9 +181,9 @@ func (c *nodeClient) checkCopiesOnNode(
 func (c *nodeClient) listCopies(
 	ctx context.Context, node *ring.Node, partitions partitionRange, visit func([]model.BlobRef) error,
 ) error {
-	for from := (&wire.CopyPosition{Partition: partitions.start}); from != nil; {
+	for from := (&wire.CopyPosition{Partition: partitions.Start}); from != nil; {
 		response := callNode(ctx, c, node, wire.MethodListCopies, &wire.ListCopiesRequest{
-			DiskID: node.Disk, From: *from, EndPartition: partitions.end,
+			DiskID: node.Disk, From: *from, EndPartition: partitions.End,
 		})
 		if response == nil {
 			return nil

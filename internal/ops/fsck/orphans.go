@@ -24,8 +24,8 @@ const (
 	// partitionGroupSize and partitionPageSize bound the rows in one answer of the index.
 	partitionGroupSize = 64
 	partitionPageSize  = 1000
-	// maxSuspects bounds the blobs that wait for their confirmation as orphans.
-	maxSuspects = 500_000
+	// maxSuspects bounds the blobs of one worker that wait for their confirmation as orphans.
+	maxSuspects = 250_000
 	// collectionGenerations is the number of generations that the data nodes get to delete a copy
 	// after it passes the floor or leaves the index. They act once a generation is over.
 	collectionGenerations = 2
@@ -33,29 +33,31 @@ const (
 )
 
 // partitionRange is the partitions from start, inclusive, to end, exclusive.
-type partitionRange struct{ start, end model.PartitionID }
+type partitionRange struct{ Start, End model.PartitionID }
+
+func getSlotRange(group model.GroupID) partitionRange {
+	return partitionRange{Start: group.GetSlotPartition(0), End: (group + 1).GetSlotPartition(0)}
+}
 
 // suspectSet holds blobs with the nodes that should have deleted their copies.
 type suspectSet map[model.BlobID]*blobCopies
 
-func (a *audit) findOrphans(ctx context.Context) error {
-	placementMap, err := a.index.RefreshMap(ctx)
-	if err != nil {
-		return err
-	}
+// listPartitionRanges divides the partitions and the slots of a cluster whose objects have blobCount blobs.
+func listPartitionRanges(placementMap *ring.Map, blobCount int64) []partitionRange {
 	partitionCount := int64(placementMap.GetPartitionCount())
-	rangeSize := max(1, min(partitionCount/minRangeCount, rowsPerRange*partitionCount/max(1, a.blobCount)))
-	suspects := suspectSet{}
+	rangeSize := max(1, min(partitionCount/minRangeCount, rowsPerRange*partitionCount/max(1, blobCount)))
+	var ranges []partitionRange
 	for start := int64(0); start < partitionCount; start += rangeSize {
-		partitions := partitionRange{
-			start: model.PartitionID(start), end: model.PartitionID(min(start+rangeSize, partitionCount)),
-		}
-		if err := a.scanRange(ctx, partitions, suspects); err != nil {
-			return err
-		}
-		a.reportProgress()
+		ranges = append(ranges, partitionRange{
+			Start: model.PartitionID(start), End: model.PartitionID(min(start+rangeSize, partitionCount)),
+		})
 	}
-	return a.confirmOrphans(ctx, suspects)
+	for group := range placementMap.Groups() {
+		ranges = append(ranges, getSlotRange(group.ID))
+	}
+	// A restored map may lack groups whose fragments the disks hold.
+	firstUnknown := model.GroupID(placementMap.GetGroupCount())
+	return append(ranges, partitionRange{Start: firstUnknown.GetSlotPartition(0), End: endOfSlots})
 }
 
 // scanRange compares what every node stores in a range of partitions with the index's blob rows.
@@ -68,8 +70,11 @@ func (a *audit) scanRange(ctx context.Context, partitions partitionRange, suspec
 	if err != nil {
 		return err
 	}
-	rows, err := a.readRows(ctx, partitions)
+	rows, err := a.readRows(ctx, placementMap, partitions)
 	if err != nil {
+		return err
+	}
+	if err := a.waitForRate(ctx, len(rows)); err != nil {
 		return err
 	}
 	var mutex sync.Mutex
@@ -118,9 +123,11 @@ func (a *audit) isDue(id model.BlobID, isIndexed, isHolder bool, floor model.Gen
 }
 
 // readRows returns the blobs of a range of partitions that are staged, live or pending deletion.
-func (a *audit) readRows(ctx context.Context, partitions partitionRange) (map[model.BlobID]struct{}, error) {
+func (a *audit) readRows(
+	ctx context.Context, placementMap *ring.Map, partitions partitionRange,
+) (map[model.BlobID]struct{}, error) {
 	var queries []indexquery.Query
-	for id := partitions.start; id < partitions.end; id++ {
+	for id := partitions.Start; id < partitions.End && placementMap.HasPartition(id); id++ {
 		queries = append(queries, indexquery.Query{
 			Partition: &indexquery.PartitionQuery{Partition: id, Limit: partitionPageSize},
 		})
@@ -162,8 +169,8 @@ func computeSweepEnd(settings *model.Settings, now time.Time) time.Time {
 	return resumedAt.Add(settings.GCGrace / model.GenerationsPerGrace)
 }
 
-// confirmOrphans records the suspects that are neither committed nor collected within
-// CollectionTimeout, and empties the set.
+// confirmOrphans records the suspects that are neither committed nor collected within CollectionTimeout, and empties
+// the set. It waits longer for a node whose collection is behind.
 func (a *audit) confirmOrphans(ctx context.Context, suspects suspectSet) error {
 	if len(suspects) == 0 {
 		return nil
@@ -173,12 +180,20 @@ func (a *audit) confirmOrphans(ctx context.Context, suspects suspectSet) error {
 	if err != nil {
 		return err
 	}
-	deadline := time.Now().Add(max(0, time.Until(a.sweepEndsAt)) + a.options.CollectionTimeout)
-	if err := a.dropRecentlyPurged(ctx, placementMap, suspects); err != nil {
+	_, state, err := a.runQuery(ctx, indexquery.Query{Settings: true})
+	if err != nil {
 		return err
 	}
+	if err := a.dropRecentlyPurged(ctx, placementMap, state, suspects); err != nil {
+		return err
+	}
+	collectors := a.newCollectorMonitor(placementMap, state)
+	deadline := time.Now().Add(max(0, time.Until(a.sweepEndsAt)) + a.options.CollectionTimeout)
 	for len(suspects) > 0 {
 		isLastRound := !time.Now().Before(deadline)
+		if isLastRound && collectors.isAnyCatchingUp(ctx, suspects) {
+			deadline, isLastRound = time.Now().Add(min(recheckInterval, a.options.CollectionTimeout)), false
+		}
 		if err := a.recheckSuspects(ctx, placementMap, suspects); err != nil {
 			return err
 		}
@@ -204,11 +219,9 @@ func (a *audit) confirmOrphans(ctx context.Context, suspects suspectSet) error {
 }
 
 // dropRecentlyPurged removes the suspects that left the index within the last collectionGenerations.
-func (a *audit) dropRecentlyPurged(ctx context.Context, placementMap *ring.Map, suspects suspectSet) error {
-	_, state, err := a.runQuery(ctx, indexquery.Query{Settings: true})
-	if err != nil {
-		return err
-	}
+func (a *audit) dropRecentlyPurged(
+	ctx context.Context, placementMap *ring.Map, state indexquery.State, suspects suspectSet,
+) error {
 	var partitions []model.PartitionID
 	for id := range suspects {
 		partitions = append(partitions, id.Partition(placementMap.GetPartitionCount()))

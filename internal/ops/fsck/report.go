@@ -35,9 +35,10 @@ type Finding struct {
 type Report struct {
 	// Objects counts the versions in the index, other than delete markers.
 	Objects int64 `json:"objects"`
-	// Dangling counts the objects with a blob of which no valid copy exists.
+	// Dangling counts the objects with a blob that has no valid copy and cannot be decoded.
 	Dangling int64 `json:"dangling"`
-	// UnderReplicated counts the other objects with a blob of which fewer than N valid copies were found.
+	// UnderReplicated counts the other objects with a blob of which fewer than N valid copies were found, or of
+	// whose stripe a fragment was not.
 	UnderReplicated int64 `json:"under_replicated"`
 	// Orphans counts the copies that should have been collected by now.
 	Orphans int64 `json:"orphans"`
@@ -80,5 +81,25 @@ func sortFindings(findings []Finding) {
 	slices.SortFunc(findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Bucket, b.Bucket),
 			cmp.Compare(a.Key, b.Key), cmp.Compare(a.Blob, b.Blob))
+	})
+}
+
+// addPart adds the counts of part, and its findings up to maxFindings of each kind.
+func (r *Report) addPart(part *Report, maxFindings int) {
+	r.Objects += part.Objects
+	r.Dangling += part.Dangling
+	r.UnderReplicated += part.UnderReplicated
+	r.Orphans += part.Orphans
+	r.Corrupt += part.Corrupt
+	r.Copies += part.Copies
+	r.IsTruncated = r.IsTruncated || part.IsTruncated
+	if len(part.Findings) == 0 {
+		return
+	}
+	counts := map[Kind]int{}
+	r.Findings = slices.DeleteFunc(append(r.Findings, part.Findings...), func(finding Finding) bool {
+		counts[finding.Kind]++
+		r.IsTruncated = r.IsTruncated || counts[finding.Kind] > maxFindings
+		return counts[finding.Kind] > maxFindings
 	})
 }

@@ -133,8 +133,9 @@ func TestDeleteFreesAFullDestinationBehindWaitingUploads(t *testing.T) {
 			s.changeAndWait("obsolete", "content")
 			s.runLocked(func() { s.interceptRequest = s.refuseUploadBesideObsoleteObject })
 			for index := range m.Concurrency + queuedCount {
-				s.changeAndWait(fmt.Sprint("photo-", index), "content")
+				s.changeSource(fmt.Sprint("photo-", index), "content")
 			}
+			time.Sleep(2 * logReadDuration)
 			s.changeAndWait("obsolete", "")
 			time.Sleep(time.Minute)
 			s.runLocked(func() {

@@ -1,17 +1,3 @@
-// Package mirror keeps the current objects of some buckets equal on another S3 store.
-//
-// The mirror follows the metadata log, and adds a task for each changed key to a durable queue. A
-// task carries no change: its worker reads the key's current state from the source, and makes the
-// destination equal to it. So tasks may repeat and run in any order, given these rules:
-//
-//   - The log position advances in the write that stores its tasks, and a task is removed only when it is done.
-//   - A key has at most one write in flight.
-//   - A write without a definite answer may still take effect, so its key is compared again later.
-//   - Where the log does not reach, at the first start or after a gap, a scan compares every key.
-//   - While the destination may be newer than the source, the mirror holds back every change to an
-//     existing object until an operator accepts the source.
-//
-// The group never waits for a mirror, and the mirror keeps reading the log while the destination is down.
 package mirror
 
 import (
@@ -79,6 +65,8 @@ type Config struct {
 	DeleteDelay time.Duration
 	// SkipsACLs makes every object private at the destination.
 	SkipsACLs bool
+	// SendsStorageClasses sends the class with each upload. A later transition causes no upload.
+	SendsStorageClasses bool
 	// Concurrency bounds the changed keys in flight. Other tasks get a quarter as many in each lane.
 	Concurrency int
 	Logger      *slog.Logger

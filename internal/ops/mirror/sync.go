@@ -329,6 +329,9 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 			}
 		}
 		object.Attributes.IsPublic = object.Attributes.IsPublic && !ignoresACLs
+		if !s.SendsStorageClasses {
+			object.StorageClass = model.ClassStandard
+		}
 		return s.syncObject(ctx, &object, &stored)
 	case isHolding:
 		// The operator must see the deletion in HeldKeysFile. Its delay starts when the hold ends.

@@ -109,6 +109,9 @@ func buildUploadHeader(object *model.Object) http.Header {
 	if object.Attributes.IsPublic {
 		header.Set("X-Amz-Acl", string(types.ObjectCannedACLPublicRead))
 	}
+	if object.StorageClass != model.ClassStandard {
+		header.Set("X-Amz-Storage-Class", object.StorageClass.String())
+	}
 	return header
 }
 

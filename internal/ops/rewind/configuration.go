@@ -74,11 +74,16 @@ func listDifferences(former, live *configuration) []string {
 	for _, id := range listKeys(former.accessKeys, live.accessKeys) {
 		formerKey, existed := former.accessKeys[id]
 		liveKey, exists := live.accessKeys[id]
-		if existed && !reflect.DeepEqual(formerKey, liveKey) {
+		isSameKey := existed && exists && formerKey.CreatedAt == liveKey.CreatedAt
+		if existed && !isSameKey {
 			differences = append(differences, fmt.Sprintf("access key %s (%q): revoked since", id, formerKey.Name))
 		}
-		if exists && !reflect.DeepEqual(formerKey, liveKey) {
+		if exists && !isSameKey {
 			differences = append(differences, fmt.Sprintf("access key %s (%q): created since", id, liveKey.Name))
+		}
+		if isSameKey && !reflect.DeepEqual(formerKey, liveKey) {
+			differences = append(differences,
+				fmt.Sprintf("access key %s (%q): its limits or its role changed since", id, liveKey.Name))
 		}
 	}
 	for _, name := range listKeys(former.settings, live.settings) {
@@ -99,6 +104,18 @@ func compareBuckets(former, live *model.Bucket) (differences []string) {
 		states := []string{"off", "enabled", "suspended"}
 		differences = append(differences,
 			fmt.Sprintf("versioning was %s, is %s", states[former.Versioning], states[live.Versioning]))
+	}
+	if former.Lock != live.Lock {
+		differences = append(differences, fmt.Sprintf("Object Lock was %s, is %s", former.Lock, live.Lock))
+	}
+	if former.Quota != live.Quota {
+		differences = append(differences, fmt.Sprintf("quota changed since; it was %d bytes and %d objects (0: none)",
+			former.Quota.Bytes, former.Quota.Objects))
+	}
+	for _, inventory := range former.Inventories {
+		if live.FindInventory(inventory.ID) == nil {
+			differences = append(differences, fmt.Sprintf("inventory %s removed since", inventory.ID))
+		}
 	}
 	for _, kind := range listKeys(former.Documents, live.Documents) {
 		switch before, now := former.Documents[kind], live.Documents[kind]; {

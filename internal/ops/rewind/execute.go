@@ -111,6 +111,7 @@ func (b *bucketRewinder) resolveVersions(
 }
 
 func (k keyRewinder) executePlan(ctx context.Context) {
+	k.restoreLocks(ctx)
 	for _, version := range k.removed {
 		isCopied, err := k.exportVersion(ctx, version)
 		if isCopied || err != nil {
@@ -157,6 +158,7 @@ func (k keyRewinder) reportOutcome(action Action, version *indexquery.ListedObje
 
 func (k keyRewinder) commit(ctx context.Context, command indexcmd.Command) (err error) {
 	if !k.IsDryRun {
+		command.IgnoresQuota = true
 		_, err = k.cluster.Commit(ctx, command)
 	}
 	return err
@@ -207,7 +209,8 @@ func (k keyRewinder) changeCurrentObject(ctx context.Context) error {
 		}
 		found.object = objects[0]
 	}
-	return k.cluster.CopyObject(ctx, found.object, k.bucket, k.attributes, condition)
+	lock := k.getActiveLock(k.former.Details.Lock)
+	return k.cluster.CopyObject(ctx, found.object, k.bucket, k.attributes, lock, condition)
 }
 
 // readExportedVersions returns the export bucket, which may be nil unless it is created, and the key's versions.
@@ -274,5 +277,6 @@ func (k keyRewinder) exportVersion(ctx context.Context, version *indexquery.List
 	case found.err != nil || k.IsDryRun:
 		return found.err == nil, found.err
 	}
-	return true, k.cluster.CopyObject(ctx, found.object, bucket, getPrivateAttributes(version), indexcmd.Condition{})
+	attributes := getPrivateAttributes(version)
+	return true, k.cluster.CopyObject(ctx, found.object, bucket, attributes, model.ObjectLock{}, indexcmd.Condition{})
 }

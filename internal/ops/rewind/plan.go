@@ -3,6 +3,7 @@ package rewind
 import (
 	"slices"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
@@ -66,8 +67,9 @@ type keyPlan struct {
 	// displaced is the live version that the change of the current object destroys, or nil.
 	displaced *indexquery.ListedObject
 	// removed has the other former versions whose bytes no live version has, oldest first.
-	removed []*indexquery.ListedObject
-	updates []attributeUpdate
+	removed     []*indexquery.ListedObject
+	updates     []attributeUpdate
+	lockUpdates []indexcmd.UpdateObject
 	// isMadePrivate means that the bucket now refuses a former public ACL.
 	isMadePrivate bool
 }
@@ -99,7 +101,8 @@ func (p *planner) planKey(former, live history) *keyPlan {
 		plan.displaced = live.findObject(func(version *indexquery.ListedObject) bool { return version.IsNullVersion })
 	}
 	p.planOtherVersions(plan, former, live)
-	if plan.action == "" && len(plan.updates) == 0 && len(plan.removed) == 0 {
+	p.planLocks(plan, former, live)
+	if plan.action == "" && len(plan.updates)+len(plan.lockUpdates)+len(plan.removed) == 0 {
 		return nil
 	}
 	return plan

@@ -55,6 +55,9 @@ func formatPlan(plan *keyPlan) string {
 	for _, update := range plan.updates {
 		words = append(words, fmt.Sprint("update ", update.version))
 	}
+	for _, update := range plan.lockUpdates {
+		words = append(words, fmt.Sprint("relock ", update.Version))
+	}
 	if plan.isMadePrivate {
 		words = append(words, "private")
 	}
@@ -114,4 +117,42 @@ func TestKeysOfBothIndexesAreVisitedOnce(t *testing.T) {
 			return nil
 		}))
 	require.Equal(t, []string{"a1 0", "b1 1", "c0 1", "e1 0", "f0 1"}, visited)
+}
+
+func TestPlanOnlyAddsToALock(t *testing.T) {
+	const now = 100
+	p := planner{lastVersion: 9, startTime: now, bucket: &model.Bucket{
+		Versioning: model.VersioningEnabled, Lock: model.BucketLock{IsEnabled: true},
+	}}
+	buildRetention := func(mode model.RetentionMode, end int64) model.ObjectLock {
+		return model.ObjectLock{Retention: model.Retention{Mode: mode, RetainUntil: end}}
+	}
+	held, released := model.ObjectLock{LegalHold: model.LegalHoldOn}, model.ObjectLock{LegalHold: model.LegalHoldOff}
+	short, long := buildRetention(model.RetentionGovernance, now+1), buildRetention(model.RetentionGovernance, now+2)
+	for _, test := range []struct {
+		former, live model.ObjectLock
+		expected     string
+	}{
+		{held, released, "relock 1"}, {released, held, ""}, {held, held, ""},
+		{long, short, "relock 1"}, {long, released, "relock 1"}, {short, long, ""}, {released, long, ""},
+		{buildRetention(model.RetentionGovernance, now), released, ""},
+		{long, buildRetention(model.RetentionCompliance, now+2), ""},
+		{long, buildRetention(model.RetentionCompliance, now), "relock 1"},
+		// The index refuses this retention until the live one has ended, which must not keep the hold from returning.
+		{
+			model.ObjectLock{Retention: long.Retention, LegalHold: model.LegalHoldOn},
+			buildRetention(model.RetentionCompliance, now+1), "relock 1 relock 1",
+		},
+	} {
+		former, live := parseHistory("1"), parseHistory("1")
+		former[0].Details.Lock, live[0].Details.Lock = test.former, test.live
+		require.Equal(t, test.expected, formatPlan(p.planKey(former, live)), "%+v", test)
+	}
+
+	// An undo has linked the bytes to version 3, and the locked versions were then destroyed.
+	former, live := parseHistory("2=1 1"), parseHistory("3=1")
+	former[0].Details.Lock, former[1].Details.Lock = short, long
+	plan := p.planKey(former, live)
+	require.Equal(t, "relock 3", formatPlan(plan))
+	require.Equal(t, long.Retention, *plan.lockUpdates[0].Retention)
 }

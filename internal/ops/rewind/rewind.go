@@ -31,6 +31,8 @@ const (
 	ActionDelete Action = "delete"
 	// ActionRetag gives versions their former tags and ACL.
 	ActionRetag Action = "retag"
+	// ActionRelock gives a version the legal hold or the retention that it has lost.
+	ActionRelock Action = "relock"
 	// ActionKeep links a later upload into the export bucket, before its key is reverted or deleted.
 	ActionKeep Action = "keep"
 	// ActionExport copies a former version that was removed and does not become current into the export bucket.
@@ -65,8 +67,9 @@ type Cluster interface {
 	// not answer.
 	FindMissingBlobs(ctx context.Context, blobs []model.BlobRef) (missing map[model.BlobID]struct{}, nodeErr, err error)
 	// CopyObject stores the content of source as a new version, with its entity tag, parts and FirstVersion.
+	// No quota refuses it.
 	CopyObject(ctx context.Context, source *model.Object, bucket *model.Bucket, attributes model.Attributes,
-		condition indexcmd.Condition) error
+		lock model.ObjectLock, condition indexcmd.Condition) error
 	// OpenExportBucket returns the versioned bucket that takes what is displaced from the named one.
 	// Without mayCreate, it returns nil if there is none.
 	OpenExportBucket(ctx context.Context, name string, mayCreate bool) (*model.Bucket, error)

@@ -52,11 +52,9 @@ func (t transfer) isWhole() bool {
 	return last.Summary != nil && last.Index == len(t)-1
 }
 
-// listLostUploads turns the pieces of one bucket and key into uploads, in the order in which they were written.
-// It leaves out the uploads that the restore to lineage did not affect.
-func listLostUploads(pieces []*piece, lineage model.Lineage) []*upload {
-	var unsealed []*piece
-	transfers := map[uint64]transfer{}
+// groupPieces returns the sealed pieces by seal.Descriptor.Transfer, and the others.
+func groupPieces(pieces []*piece) (transfers map[uint64]transfer, unsealed []*piece) {
+	transfers = map[uint64]transfer{}
 	for _, found := range pieces {
 		switch {
 		case found.descriptor == nil:
@@ -66,11 +64,20 @@ func listLostUploads(pieces []*piece, lineage model.Lineage) []*upload {
 			transfers[found.descriptor.Transfer] = append(transfers[found.descriptor.Transfer], found)
 		}
 	}
+	for _, written := range transfers {
+		slices.SortFunc(written, func(a, b *piece) int { return a.descriptor.Index - b.descriptor.Index })
+	}
+	return transfers, unsealed
+}
+
+// listLostUploads turns the pieces of one bucket and key into uploads, in the order in which they were written.
+// It leaves out the uploads that the restore to lineage did not affect.
+func listLostUploads(pieces []*piece, lineage model.Lineage) []*upload {
+	transfers, unsealed := groupPieces(pieces)
 	// groups has the uploads of each request or multipart upload. The fragments of one are useless without each other.
 	var groups [][]*upload
 	multipartUploads := map[model.UploadID][]transfer{}
 	for _, written := range transfers {
-		slices.SortFunc(written, func(a, b *piece) int { return a.descriptor.Index - b.descriptor.Index })
 		switch last := written.getDescriptor(); {
 		case last.Upload != 0:
 			multipartUploads[last.Upload] = append(multipartUploads[last.Upload], written)

@@ -24,10 +24,14 @@ type DropOptions struct {
 	IgnoresUnreachableNodes bool
 	// RequiresReversibility limits that to the versions that a salvage would export if such a disk returned.
 	RequiresReversibility bool
+	// ReplaceBlobs stores the content of an existing version again.
+	ReplaceBlobs WriteFunc
 	// OnVersion receives each version before its removal, so an interrupted run omits none. Its error ends the run.
 	// OnProgress receives the number of checked versions. They are not called concurrently.
 	OnVersion  func(fsck.LostVersion) error
 	OnProgress func(objectCount int64)
+	// OnLockedVersion, unless nil, receives each version of DropReport.LockedCount.
+	OnLockedVersion func(fsck.LostVersion)
 }
 
 // DropReport is the outcome of DropLostObjects.
@@ -35,10 +39,15 @@ type DropReport struct {
 	VersionCount int64 `json:"versions"`
 	// UploadCount counts the unfinished multipart uploads.
 	UploadCount int64 `json:"uploads"`
+	// RewrittenCount counts the versions that were kept, with new replicas.
+	RewrittenCount int64 `json:"rewritten"`
+	// LockedCount counts the versions without bytes that stay, because Object Lock protects them.
+	LockedCount int64 `json:"locked_versions,omitempty"`
 }
 
 // DropLostObjects removes exactly the versions, and aborts the multipart uploads, that have a blob of
-// which no disk has a valid copy. Their partitions cannot be confirmed before that.
+// which no disk has a valid copy. Their partitions cannot be confirmed before that. It gives new replicas to the
+// versions whose bytes are only in stripes that the index lacks.
 func DropLostObjects(ctx context.Context, index *metaclient.Client, options DropOptions) (*DropReport, error) {
 	result, state, err := index.Query(ctx, indexquery.Query{Settings: true})
 	if err != nil {
@@ -55,6 +64,14 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 	}
 	report, buckets, lostUploads := &DropReport{}, newBucketCache(index), map[model.UploadID]bool{}
 	err = fsck.WalkLosses(ctx, index, options.OnProgress, func(losses fsck.Losses) error {
+		if report.RewrittenCount += int64(len(losses.Displaced)); !options.IsDryRun {
+			if err := rewriteVersions(ctx, buckets, losses.Displaced, options.ReplaceBlobs); err != nil {
+				return err
+			}
+		}
+		if len(losses.Versions)+len(losses.Uploads) == 0 {
+			return nil
+		}
 		isReversible := isRestoring && !slices.ContainsFunc(losses.Versions,
 			func(version fsck.LostVersion) bool { return followsRestore(version.Object, restores.Restores.Points) })
 		silence := checkUnansweredNodes(losses.UnansweredNodes, placementMap.GetReplicaCount(), isReversible)
@@ -66,6 +83,9 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 				"or run `photostore object drop-lost --force` if those disks are lost", silence)
 		case !options.IgnoresUnreachableNodes:
 			return fmt.Errorf("%w; start them, or give --force if those disks are lost", silence)
+		}
+		if losses.Versions, err = excludeLockedVersions(ctx, index, losses.Versions, options, report); err != nil {
+			return err
 		}
 		var emptyVersions []fsck.LostVersion
 		isKept := func(version fsck.LostVersion) bool {
@@ -93,15 +113,56 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 		}
 		return dropVersions(ctx, buckets, losses)
 	})
-	if err != nil || len(lostUploads) == 0 {
+	var aborts []indexcmd.Command
+	if err == nil && len(lostUploads) > 0 {
+		aborts, err = buildAborts(ctx, index, lostUploads)
+	}
+	if report.UploadCount = int64(len(aborts)); err != nil || options.IsDryRun {
 		return report, err
 	}
-	aborts, err := buildAborts(ctx, index, lostUploads)
-	report.UploadCount = int64(len(aborts))
-	if err != nil || options.IsDryRun {
+	// During a restore, the index purges the blobs of the backup at once.
+	if err := commitCommands(ctx, index, aborts); err != nil || isRestoring || state.Format < model.Format5 {
 		return report, err
 	}
-	return report, commitCommands(ctx, index, aborts)
+	return report, purgeLostDeletions(ctx, index, options.IgnoresUnreachableNodes)
+}
+
+// purgeLostDeletions takes the lost blobs of removed versions out of the index. Their partitions would otherwise count
+// as unavailable for the rest of the grace period.
+func purgeLostDeletions(ctx context.Context, index *metaclient.Client, ignoresUnreachableNodes bool) error {
+	return fsck.WalkLostDeletions(ctx, index, func(lost []*indexcmd.PurgeLostBlobs, unanswered []*ring.Node) error {
+		if len(unanswered) > 0 && !ignoresUnreachableNodes {
+			return nil
+		}
+		var commands []indexcmd.Command
+		for _, purge := range lost {
+			commands = append(commands, indexcmd.Command{Maintenance: &indexcmd.Maintenance{PurgeLostBlobs: purge}})
+		}
+		return commitCommands(ctx, index, commands)
+	})
+}
+
+// excludeLockedVersions reports the versions that the index would refuse to remove, and returns the others.
+func excludeLockedVersions(
+	ctx context.Context, index *metaclient.Client, versions []fsck.LostVersion, options DropOptions, report *DropReport,
+) ([]fsck.LostVersion, error) {
+	hasLock := func(version fsck.LostVersion) bool { return version.Object.Lock != model.ObjectLock{} }
+	if !slices.ContainsFunc(versions, hasLock) {
+		return versions, nil
+	}
+	result, _, err := index.Query(ctx, indexquery.Query{Clock: true})
+	if err != nil {
+		return nil, err
+	}
+	var unlocked []fsck.LostVersion
+	for _, version := range versions {
+		if !result.RetentionClock.IsLocked(version.Object.Lock) {
+			unlocked = append(unlocked, version)
+		} else if report.LockedCount++; options.OnLockedVersion != nil {
+			options.OnLockedVersion(version)
+		}
+	}
+	return unlocked, nil
 }
 
 // checkUnansweredNodes fails if nodes, which did not answer a search, may hold the blobs that it did not find.

@@ -40,7 +40,7 @@ func TestReadCopyRetriesOnlyTransientErrors(t *testing.T) {
 		node := &ring.Node{}
 		node.Address = address
 
-		data, err := (&salvager{index: index}).readCopy(t.Context(), node, ref, model.Seal{})
+		data, err := (&diskReader{transport: index.GetTransport()}).readCopy(t.Context(), node, ref)
 		if expectsRetry {
 			require.NoError(t, err, code)
 			require.Equal(t, content, data.Bytes)

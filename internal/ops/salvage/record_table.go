@@ -12,6 +12,7 @@ import (
 	"photostore/internal/base/pebblelog"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/ops/fsck"
 )
 
 // record is a blob that belongs to no version in the index, and the nodes that hold it.
@@ -20,6 +21,8 @@ type record struct {
 	Nodes             []model.NodeID `cbor:"2,keyasint"`
 	// IsIndexed is set for a blob that is in the index as part of an upload, or is pending deletion.
 	IsIndexed bool `cbor:"3,keyasint,omitempty"`
+	// Stripe, unless nil, has the blob in place of Nodes.
+	Stripe *fsck.FoundStripe `cbor:"900,keyasint,omitempty"`
 }
 
 // recordTable sorts records by bucket and key in a temporary database. Without a backup they are all the
@@ -46,14 +49,39 @@ func (c *recordTable) remove() error {
 	return errors.Join(c.database.Close(), os.RemoveAll(c.directory))
 }
 
+// labelMark begins the row that says that some record of a blob has its label. It sorts after the keys of the records,
+// which begin with a quotation mark.
+const labelMark = 'L'
+
+func encodeLabelKey(id model.BlobID) []byte { return append([]byte{labelMark}, id[:]...) }
+
 func (c *recordTable) addRecord(added *record) error {
+	if added.Bucket != "" && added.Ref.Size >= model.MinCodedSize {
+		if err := c.database.Set(encodeLabelKey(added.Ref.ID), nil, pebble.NoSync); err != nil {
+			return err
+		}
+	}
 	key := append(fmt.Appendf(nil, "%q%q", added.Bucket, added.Key), added.Ref.ID[:]...)
+	if added.Stripe != nil {
+		key = append(key, added.Stripe.Stripe.ID[:]...)
+	}
 	return c.database.Set(key, codec.Marshal(added), pebble.NoSync)
 }
 
-// visitKeys calls visit with the records of each bucket and key.
+func (c *recordTable) hasLabel(id model.BlobID) (bool, error) {
+	_, closer, err := c.database.Get(encodeLabelKey(id))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, closer.Close()
+}
+
+// visitKeys calls visit with the records of each bucket and key. A blob can be in several stripes beside its replicas.
+// It appears under the empty key once, and only if none of them has its label.
 func (c *recordTable) visitKeys(visit func([]record) error) (err error) {
-	iterator, err := c.database.NewIter(nil)
+	iterator, err := c.database.NewIter(&pebble.IterOptions{UpperBound: []byte{labelMark}})
 	if err != nil {
 		return err
 	}
@@ -63,6 +91,14 @@ func (c *recordTable) visitKeys(visit func([]record) error) (err error) {
 		var next record
 		if err := codec.Unmarshal(iterator.Value(), &next); err != nil {
 			return err
+		}
+		if next.Bucket == "" {
+			hasLabel, err := c.hasLabel(next.Ref.ID)
+			if err != nil {
+				return err
+			} else if hasLabel || (len(group) > 0 && group[len(group)-1].Ref.ID == next.Ref.ID) {
+				continue
+			}
 		}
 		if len(group) > 0 && (next.Bucket != group[0].Bucket || next.Key != group[0].Key) {
 			if err := visit(group); err != nil {

@@ -4,7 +4,7 @@
 // The disks do not show whether an upload was acknowledged, replaced or deleted, so Run never writes to the original
 // bucket and deletes nothing. It copies each upload into a private, versioned bucket beside it:
 //
-//  1. It lists the blobs on every disk, and keeps those that no version names (scan.go).
+//  1. It lists the blobs on every disk, also in stripes, and keeps those that no version names (scan.go).
 //  2. It sorts their records by bucket and key (record_table.go).
 //  3. It joins the blobs of each key into uploads by their descriptors (assemble.go).
 //  4. It writes the uploads that the destination lacks (destination.go). What is not provably whole goes to a bucket
@@ -84,10 +84,11 @@ type Report struct {
 
 type salvager struct {
 	Options
-	index        *metaclient.Client
-	buckets      *bucketCache
-	placementMap *ring.Map
-	keys         map[model.DataKeyID]*model.DataKey
+	index   *metaclient.Client
+	buckets *bucketCache
+	diskReader
+	// backupGeneration is the newest generation of the restored index, or zero.
+	backupGeneration model.Generation
 
 	mutex          sync.Mutex
 	reachableNodes map[model.NodeID]*ring.Node
@@ -102,6 +103,7 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (report
 	s := &salvager{
 		Options: options, index: index, buckets: newBucketCache(index), reachableNodes: map[model.NodeID]*ring.Node{},
 	}
+	s.transport = index.GetTransport()
 	if err := s.loadCluster(ctx); err != nil {
 		return nil, err
 	}
@@ -156,6 +158,11 @@ func (s *salvager) loadCluster(ctx context.Context) (err error) {
 		_, _ = callNode(ctx, s, node, wire.MethodSyncDataKeys, &wire.SyncDataKeysRequest{DiskID: node.Disk})
 		return nil
 	})
+	restores, _, err := indexread.RunQuery(ctx, s.index, indexquery.Query{Restores: true})
+	if err != nil {
+		return err
+	}
+	s.backupGeneration = restores.Restores.GetLastPoint().Generation
 	var state indexquery.State
 	s.keys, state, err = indexread.ReadDataKeys(ctx, s.index)
 	s.report.Lineage = state.Lineage
@@ -173,12 +180,18 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 		return err
 	}
 	pieces, failures := collectPieces(records, indexedVersions, s.keys)
+	failures = append(failures, restorePartMD5s(pieces, s.report.Lineage, func(part transfer) io.Reader {
+		return &contentReader{ctx: ctx, disks: &s.diskReader, pieces: part}
+	})...)
 	for _, failure := range failures {
 		s.recordFailure(bucket, key, failure)
 	}
 	// exportedIDs holds the uploads under each destination key that has been read.
 	exportedIDs := map[[2]string]map[string]bool{}
 	for _, found := range listLostUploads(pieces, s.report.Lineage) {
+		if found.wasRewritten(indexedVersions, s.backupGeneration) {
+			continue
+		}
 		destinationBucket, destinationKey := found.formatDestination(bucket, key)
 		destination := [2]string{destinationBucket, destinationKey}
 		if exportedIDs[destination] == nil {
@@ -211,7 +224,7 @@ func (s *salvager) writeAnyUpload(ctx context.Context, copies []*upload, bucketN
 		return err
 	}
 	for _, found := range copies {
-		content := &contentReader{ctx: ctx, salvager: s, pieces: found.pieces}
+		content := &contentReader{ctx: ctx, disks: &s.diskReader, pieces: found.pieces}
 		err = s.WriteVersion(ctx, bucket, found.buildVersion(key), content)
 		if err == nil || model.CodeOf(err) == model.CodeOutcomeUnknown {
 			break

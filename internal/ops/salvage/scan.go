@@ -47,21 +47,23 @@ func (s *salvager) visitNodes(visit func(*ring.Node) error) {
 	var calls sync.WaitGroup
 	for _, node := range slices.Collect(maps.Values(s.reachableNodes)) {
 		calls.Go(func() {
-			err := visit(node)
-			if err == nil {
-				return
-			}
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			delete(s.reachableNodes, node.ID)
-			if node.State == ring.NodeReplaced {
-				s.replacedDiskCount++
-			} else if node.State != ring.NodeRetired {
-				s.report.UnreachableNodes[node.Name] = err.Error()
+			if err := visit(node); err != nil {
+				s.recordUnreachableNode(node, err)
 			}
 		})
 	}
 	calls.Wait()
+}
+
+func (s *salvager) recordUnreachableNode(node *ring.Node, cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.reachableNodes, node.ID)
+	if node.State == ring.NodeReplaced {
+		s.replacedDiskCount++
+	} else if node.State != ring.NodeRetired {
+		s.report.UnreachableNodes[node.Name] = cause.Error()
+	}
 }
 
 // scanDisks adds to the record table every stored blob that no version names.
@@ -88,7 +90,7 @@ func (s *salvager) scanDisks(ctx context.Context, index indexread.Index, records
 			progress.ScannedShare = float64(start+step) / float64(partitionCount)
 		})
 	}
-	return nil
+	return s.scanStripes(ctx, records, unlinked)
 }
 
 func (s *salvager) scanRange(

@@ -256,6 +256,7 @@ func (u *undoer) commitPlans(ctx context.Context, plans []*keyPlan) error {
 	}
 	commands := make([]indexcmd.Command, len(plans))
 	for index, plan := range plans {
+		commands[index].IgnoresQuota = true
 		commands[index].LinkVersion = &indexcmd.LinkVersion{
 			Target:       indexcmd.ObjectKey{Bucket: u.bucket.ID, Key: plan.key},
 			SourceBucket: u.bucket.ID, SourceVersion: plan.source, Attributes: plan.attributes,
@@ -264,7 +265,10 @@ func (u *undoer) commitPlans(ctx context.Context, plans []*keyPlan) error {
 	}
 	// The commands are conditional, so repeating one that was applied only gets it refused.
 	refused, err := u.commitCommands(ctx, commands, plans)
-	for attempt := 1; isTransient(err) && attempt < maxCommitAttempts && wait.Sleep(ctx, retryDelay) == nil; attempt++ {
+	for attempt := 1; attempt < maxCommitAttempts; attempt++ {
+		if !model.IsTransient(err) || wait.Sleep(ctx, retryDelay) != nil {
+			break
+		}
 		refused, err = u.commitCommands(ctx, commands, plans)
 	}
 	if err != nil {
@@ -293,11 +297,6 @@ func (u *undoer) commitCommands(
 		}
 	}
 	return refused, err
-}
-
-func isTransient(err error) bool {
-	code := model.CodeOf(err)
-	return code == model.CodeUnavailable || code == model.CodeOverloaded || code == model.CodeOutcomeUnknown
 }
 
 // visitPlans reports for each plan whether its key now has the state that the plan would give it. It completes the

@@ -54,3 +54,29 @@ tests:
       - {series: photostore_index_last_archive_timestamp_seconds, values: 0x60}
     promql_expr_test:
       - {expr: 'ALERTS{alertname="PhotostoreArchiveBehind"}', eval_time: 55m, exp_samples: []}
+  - name: a mass deletion fires, even in a bucket that is gone, but ordinary deletes and a node that catches up do not
+    interval: 1m
+    input_series:
+      - {series: 'photostore_bucket_objects{bucket="gone",kind="current",instance="a"}', values: 105x20 stale}
+      - {series: 'photostore_bucket_deletions_total{bucket="gone",cause="removal",instance="a"}', values: 0x20 105x9}
+      - {series: 'photostore_bucket_objects{bucket="expired",kind="current",instance="a"}', values: 9000x20 10x9}
+      - {series: 'photostore_bucket_deletions_total{bucket="expired",cause="expiry",instance="a"}', values: 0x20 8990x9}
+      - {series: 'photostore_bucket_objects{bucket="busy",kind="current",instance="a"}', values: 1000000x30}
+      - {series: 'photostore_bucket_deletions_total{bucket="busy",cause="expiry",instance="a"}', values: 0x20 33000x9}
+      - {series: 'photostore_bucket_deletions_total{bucket="busy",cause="marker",instance="a"}', values: 0+500x30}
+      - {series: 'photostore_bucket_deletions_total{bucket="busy",cause="marker",instance="b"}', values: 0+500x30}
+      - {series: 'photostore_bucket_deletions_total{bucket="busy",cause="marker",instance="c"}', values: 0x20 90000x9}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="PhotostoreMassDeletion"}', eval_time: 20m, exp_samples: []}
+      - expr: count by (bucket) (ALERTS{alertname="PhotostoreMassDeletion",alertstate="firing"})
+        eval_time: 22m
+        exp_samples: [{labels: '{bucket="gone"}', value: 1}, {labels: '{bucket="expired"}', value: 1}]
+  - name: an unreachable issuer fires, but invalid tokens do not
+    interval: 1m
+    input_series:
+      - {series: 'photostore_s3_errors_total{code="IDPCommunicationError",instance="a"}', values: 0+5x20}
+      - {series: 'photostore_s3_errors_total{code="InvalidIdentityToken",instance="b"}', values: 0+5x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PhotostoreIdentityIssuerUnreachable",alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]

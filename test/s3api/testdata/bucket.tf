@@ -14,6 +14,8 @@ provider "aws" {
   skip_requesting_account_id  = true
 }
 
+data "aws_caller_identity" "current" {}
+
 resource "aws_s3_bucket" "photos" {
   bucket        = var.bucket
   force_destroy = true
@@ -43,6 +45,16 @@ resource "aws_s3_bucket_server_side_encryption_configuration" "photos" {
   }
 }
 
+resource "aws_s3_bucket_notification" "photos" {
+  bucket = aws_s3_bucket.photos.id
+  queue {
+    queue_arn     = "arn:aws:sqs:us-east-1:000000000000:unused"
+    events        = ["s3:ObjectCreated:*", "s3:LifecycleExpiration:*"]
+    filter_prefix = "originals/"
+    filter_suffix = ".jpg"
+  }
+}
+
 resource "aws_s3_bucket_cors_configuration" "photos" {
   bucket = aws_s3_bucket.photos.id
   cors_rule {
@@ -54,8 +66,16 @@ resource "aws_s3_bucket_cors_configuration" "photos" {
 resource "aws_s3_bucket_policy" "photos" {
   bucket = aws_s3_bucket.photos.id
   policy = jsonencode({
-    Version   = "2012-10-17"
-    Statement = [{ Effect = "Allow", Principal = "*", Action = "s3:GetObject", Resource = "${aws_s3_bucket.photos.arn}/public/*" }]
+    Version = "2012-10-17"
+    Statement = [
+      { Effect = "Allow", Principal = "*", Action = "s3:GetObject", Resource = "${aws_s3_bucket.photos.arn}/public/*" },
+      {
+        Effect    = "Deny"
+        Principal = { AWS = data.aws_caller_identity.current.arn }
+        Action    = "s3:PutObject"
+        Resource  = "${aws_s3_bucket.photos.arn}/denied"
+      },
+    ]
   })
 }
 
@@ -98,4 +118,48 @@ resource "aws_s3_object" "hello" {
   key     = "public/hello.txt"
   content = "hello"
   tags    = { state = "new" }
+}
+
+resource "aws_s3_bucket" "reports" {
+  bucket              = "${var.bucket}-reports"
+  force_destroy       = true
+  object_lock_enabled = true
+}
+
+resource "aws_s3_bucket_object_lock_configuration" "reports" {
+  bucket = aws_s3_bucket.reports.id
+  rule {
+    default_retention {
+      mode = "GOVERNANCE"
+      days = 30
+    }
+  }
+}
+
+resource "aws_s3_object" "evidence" {
+  bucket                        = aws_s3_bucket.reports.id
+  key                           = "evidence.txt"
+  content                       = "hello"
+  force_destroy                 = true
+  object_lock_legal_hold_status = "ON"
+  object_lock_mode              = "GOVERNANCE"
+  object_lock_retain_until_date = "2140-01-31T00:00:00Z"
+}
+
+resource "aws_s3_bucket_inventory" "photos" {
+  bucket                   = aws_s3_bucket.photos.id
+  name                     = "daily"
+  included_object_versions = "All"
+  optional_fields          = ["Size", "ETag", "StorageClass"]
+  filter { prefix = "public/" }
+  schedule { frequency = "Daily" }
+  destination {
+    bucket {
+      bucket_arn = aws_s3_bucket.reports.arn
+      format     = "Parquet"
+      encryption {
+        sse_s3 {}
+      }
+    }
+  }
 }

@@ -41,6 +41,10 @@ const (
 	// maxSearchCount bounds the peers for which a first route is sought at once. A search costs up to two handshakes
 	// for each candidate, so unbounded searches would make late peers later still.
 	maxSearchCount = 8
+	// A search that finds the direct route was needless, and its handshakes have delayed a peer that was late already.
+	// Each doubles the silence that precedes a search, up to maxSilence, until none was needless for silenceMemory.
+	maxSilence    = 8 * directPingLead
+	silenceMemory = 10 * time.Second
 )
 
 // Transport is the client whose routes a Table holds.
@@ -69,6 +73,9 @@ type Table struct {
 	mutex sync.Mutex
 	// checkedAddresses holds the peers whose check is in progress. Each channel is closed at its first result.
 	checkedAddresses map[string]chan struct{}
+	// silence applies until silenceEndsAt.
+	silence       time.Duration
+	silenceEndsAt time.Time
 }
 
 // NewTable returns a table in which every route is direct.
@@ -155,11 +162,27 @@ func (t *Table) WaitForRoute(ctx context.Context, address string) {
 	}
 }
 
+// getSilence returns how long a late peer must send nothing before a route is sought.
+func (t *Table) getSilence() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if time.Now().Before(t.silenceEndsAt) {
+		return t.silence
+	}
+	return directPingLead
+}
+
+func (t *Table) setSilence(silence time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.silence, t.silenceEndsAt = silence, time.Now().Add(silenceMemory)
+}
+
 // followRoute checks address until its route is direct.
 func (t *Table) followRoute(ctx context.Context, address string, reportResult func()) {
 	// Most late peers are only busy. A ping would cost each of them a handshake for each caller.
-	receivedBytes := t.transport.CountReceivedBytes(address)
-	if wait.Sleep(ctx, directPingLead) != nil || t.searchSlots.Acquire(ctx, 1) != nil {
+	receivedBytes, silence := t.transport.CountReceivedBytes(address), t.getSilence()
+	if wait.Sleep(ctx, silence) != nil || t.searchSlots.Acquire(ctx, 1) != nil {
 		return
 	}
 	releaseSlot := sync.OnceFunc(func() { t.searchSlots.Release(1) })
@@ -179,7 +202,11 @@ func (t *Table) followRoute(ctx context.Context, address string, reportResult fu
 			relay, isDirect = t.findRoute(ctx, address, []string{relay}, nil)
 		}
 		if relay == "" && !isDirect {
-			relay, _ = t.findRoute(ctx, address, t.listRelays(address), fallbacks)
+			if relay, isDirect = t.findRoute(ctx, address, t.listRelays(address), fallbacks); isDirect {
+				t.setSilence(min(2*silence, maxSilence))
+			} else if relay != "" {
+				t.setSilence(directPingLead) // A partition seldom cuts off a single peer.
+			}
 		}
 		t.SetRelay(address, relay)
 		if relay != "" {

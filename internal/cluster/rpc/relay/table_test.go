@@ -63,3 +63,27 @@ func TestSearchesForManySilentPeersRunAFewAtATime(t *testing.T) {
 		require.EqualValues(t, 100, searchCount.Load())
 	})
 }
+
+func TestNeedlessSearchesPostponeTheNextOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &fakeTransport{t: t}
+		table := NewTable(transport)
+		table.UseRelays(func(string) []string { return []string{"relay"} })
+		checkCount := 0
+		measureCheck := func(routes ...string) time.Duration {
+			transport.routes.Store(&routes)
+			checkCount++
+			address, startedAt := strconv.Itoa(checkCount), time.Now()
+			table.CheckRoute(address)
+			table.WaitForRoute(t.Context(), address)
+			return time.Since(startedAt)
+		}
+		for _, factor := range []time.Duration{1, 2, 4, 8, 8} {
+			require.Equal(t, factor*directPingLead, measureCheck(""))
+		}
+		time.Sleep(silenceMemory)
+		require.Equal(t, directPingLead, measureCheck(""))
+		require.Equal(t, 4*directPingLead, measureCheck("relay"))
+		require.Equal(t, 3*directPingLead, measureCheck("relay"))
+	})
+}

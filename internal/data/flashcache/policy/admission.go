@@ -37,7 +37,7 @@ func (x *Index) AdmitOldBlob(id model.BlobID, length uint32) bool {
 		float64(x.slotCount) < fullShare*float64(x.config.MaxBlobCount) {
 		return true
 	}
-	if _, leastUtility := x.findLeastUsefulClass(2); x.computeUtility(c) > growthFactor*leastUtility {
+	if _, leastUtility := x.findLeastUsefulClass(true); x.computeUtility(c) > growthFactor*leastUtility {
 		return true
 	}
 	key := getKey(id)

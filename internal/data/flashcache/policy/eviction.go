@@ -64,11 +64,12 @@ func (x *Index) computeUtility(c *class) float64 {
 	return savedTime / float64(c.countBytes())
 }
 
-// findLeastUsefulClass returns nil if no class has minRegionCount regions.
-func (x *Index) findLeastUsefulClass(minRegionCount int) (least *class, leastUtility float64) {
+// findLeastUsefulClass returns nil if no class has a region, or with needsClosedRegion a closed one.
+func (x *Index) findLeastUsefulClass(needsClosedRegion bool) (least *class, leastUtility float64) {
 	leastUtility = math.Inf(1)
 	for index := range x.classes {
-		if c := &x.classes[index]; len(c.regions) >= minRegionCount {
+		c := &x.classes[index]
+		if len(c.regions) > 1 || (len(c.regions) == 1 && (c.regions[0].isClosed || !needsClosedRegion)) {
 			if utility := x.computeUtility(c); utility < leastUtility {
 				least, leastUtility = c, utility
 			}
@@ -80,10 +81,11 @@ func (x *Index) findLeastUsefulClass(minRegionCount int) (least *class, leastUti
 // EvictRegion removes a region, and returns those of its records that are worth another write.
 // It fails if the index is empty.
 func (x *Index) EvictRegion() (id RegionID, popular []Record, found bool) {
-	// A class keeps its newest region if possible, because an empty class could not earn any hits.
-	c, _ := x.findLeastUsefulClass(2)
+	// A class keeps its open region if possible, because an empty class could not earn any hits. A closed one may be a
+	// single blob of a rare size, which would otherwise stay for good.
+	c, _ := x.findLeastUsefulClass(true)
 	if c == nil {
-		if c, _ = x.findLeastUsefulClass(1); c == nil {
+		if c, _ = x.findLeastUsefulClass(false); c == nil {
 			return 0, nil, false
 		}
 	}

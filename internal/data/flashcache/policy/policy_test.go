@@ -49,6 +49,24 @@ func TestPopularBlobOutlivesItsRegion(t *testing.T) {
 	}
 }
 
+func TestUnreadBlobOfARareSizeIsEvicted(t *testing.T) {
+	cache, random := newIndexModel(100e6), rand.New(rand.NewPCG(1, 2))
+	rare := newBlob(random, 8e6)
+	cache.insertBlob(rare)
+	for range 2000 {
+		cache.insertBlob(newBlob(random, 100e3))
+	}
+	_, isCached := cache.LookUpBlob(rare.id)
+	require.False(t, isCached)
+}
+
+func TestSmallCacheLearnsThatOnlyLargeBlobsAreRead(t *testing.T) {
+	onlyOriginals := workload{renditions: []rendition{{130e3, 0}, {2e6, 1}}, newestShare: 1}
+	const capacity = 80e6
+	savedShare := newTrace(onlyOriginals, newIndexModel(capacity), testPhotoCount).runLoad(500)
+	require.Greater(t, savedShare, 0.8*onlyOriginals.computeIdealSaving(testPhotoCount, capacity))
+}
+
 func TestMemoryStaysWithinTheLimitForEachBlob(t *testing.T) {
 	measureHeap := func() int {
 		var statistics runtime.MemStats

@@ -25,8 +25,8 @@ const defaultTransitionSize = "all_storage_classes_128K"
 
 type configuration struct {
 	XMLName xml.Name `xml:"LifecycleConfiguration"`
-	// TransitionSize is a request header. It selects nothing, because transitions are refused, but
-	// the AWS provider of OpenTofu and Terraform polls until it reads back the value that it sent.
+	// TransitionSize is a request header. Both of its values mean the same for the classes with instant access,
+	// but the AWS provider of OpenTofu and Terraform polls until it reads back the value that it sent.
 	TransitionSize string              `xml:",attr,omitempty"`
 	Rules          []rule              `xml:"Rule"`
 	Other          *xmldoc.Unsupported `xml:",any"`
@@ -52,6 +52,8 @@ type rule struct {
 		NewerNoncurrentVersions int                 `xml:",omitempty"`
 		Other                   *xmldoc.Unsupported `xml:",any"`
 	}
+	Transitions                    []transition           `xml:"Transition" max:"8"`
+	NoncurrentTransitions          []noncurrentTransition `xml:"NoncurrentVersionTransition" max:"8"`
 	AbortIncompleteMultipartUpload *struct {
 		DaysAfterInitiation int
 		Other               *xmldoc.Unsupported `xml:",any"`
@@ -198,7 +200,11 @@ func (r *rule) convertFilter(converted *model.LifecycleRule) error {
 }
 
 func (r *rule) convertActions(converted *model.LifecycleRule) error {
-	if r.Expiration == nil && r.NoncurrentVersionExpiration == nil && r.AbortIncompleteMultipartUpload == nil {
+	if err := r.convertTransitions(converted); err != nil {
+		return err
+	}
+	if r.Expiration == nil && r.NoncurrentVersionExpiration == nil && r.AbortIncompleteMultipartUpload == nil &&
+		len(converted.Transitions) == 0 {
 		return model.Errorf(model.CodeInvalidRequest, "rule %q has no action", r.ID)
 	}
 	var dayCounts []int
@@ -236,22 +242,27 @@ func (r *rule) convertActions(converted *model.LifecycleRule) error {
 	return nil
 }
 
-func (r *rule) convertExpiration(converted *model.LifecycleRule) error {
+func (r *rule) convertExpiration(converted *model.LifecycleRule) (err error) {
 	action := r.Expiration
 	converted.ExpiresDeleteMarkers = action.ExpiredObjectDeleteMarker != nil && *action.ExpiredObjectDeleteMarker
 	switch {
 	case action.Days != nil && action.Date == nil && !converted.ExpiresDeleteMarkers:
 		converted.ExpirationDays = *action.Days
 	case action.Days == nil && action.Date != nil && !converted.ExpiresDeleteMarkers:
-		date, err := time.Parse(time.RFC3339, *action.Date)
-		if err != nil || date.Unix() <= 0 || !date.Equal(date.Truncate(24*time.Hour)) {
-			return model.Errorf(model.CodeInvalidArgument,
-				"the Date %.64q in rule %q must be midnight UTC in ISO 8601 format", *action.Date, r.ID)
-		}
-		converted.ExpirationDate = date.UnixMilli()
+		converted.ExpirationDate, err = r.parseDate(*action.Date)
 	case action.Days != nil || action.Date != nil || action.ExpiredObjectDeleteMarker == nil:
 		return model.Errorf(apierror.MalformedXML,
 			"the Expiration in rule %q needs exactly one of Days, Date and ExpiredObjectDeleteMarker", r.ID)
 	}
-	return nil
+	return err
+}
+
+// parseDate returns milliseconds since the Unix epoch.
+func (r *rule) parseDate(text string) (int64, error) {
+	date, err := time.Parse(time.RFC3339, text)
+	if err != nil || date.Unix() <= 0 || !date.Equal(date.Truncate(24*time.Hour)) {
+		return 0, model.Errorf(model.CodeInvalidArgument,
+			"the Date %.64q in rule %q must be midnight UTC in ISO 8601 format", text, r.ID)
+	}
+	return date.UnixMilli(), nil
 }

@@ -33,7 +33,6 @@ func TestParseRefusesRulesThatItWouldMisapply(t *testing.T) {
 	for rule, expectedCode := range map[string]model.Code{
 		"<Filter><Suffix>.tmp</Suffix></Filter>" + expiration:                               apierror.NotImplemented,
 		"<Filter><And><And><Prefix>a</Prefix></And></And></Filter>" + expiration:            apierror.NotImplemented,
-		"<Transition><Days>1</Days></Transition>" + expiration:                              apierror.NotImplemented,
 		"<Prefix>a</Prefix><Filter><Prefix>b</Prefix></Filter>" + expiration:                apierror.MalformedXML,
 		"<Filter><Prefix>a</Prefix><And><Prefix>b</Prefix></And></Filter>" + expiration:     apierror.MalformedXML,
 		"<Filter/><Expiration><Days>1</Days><Date>2030-01-01T00:00:00Z</Date></Expiration>": apierror.MalformedXML,

@@ -1,5 +1,7 @@
-// Package policy parses and evaluates the subset of bucket policies that grants public reads.
-// A policy that says anything else is refused, because it would not be enforced.
+// Package policy decides whether a request is allowed. Authorize is the only place that does: it combines the rights
+// of an access key, the policies of a role, a session and a bucket, and public ACLs. It does no I/O.
+//
+// A policy that says anything which Authorize would not enforce is refused when it is parsed.
 package policy
 
 import (
@@ -7,7 +9,6 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/s3/apierror"
@@ -17,50 +18,38 @@ import (
 // MaxSize is the largest policy in bytes, as in S3.
 const MaxSize = 20 << 10
 
-const arnPrefix = "arn:aws:s3:::"
-
-// Action is an operation that a policy can grant to everyone.
-type Action string
-
-// The supported actions, in lower case because S3 compares them without regard to case.
 const (
-	// NoAction stands for an operation that no policy grants.
-	NoAction          Action = ""
-	GetObject         Action = "s3:getobject"
-	GetObjectVersion  Action = "s3:getobjectversion"
-	ListBucket        Action = "s3:listbucket"
-	GetBucketLocation Action = "s3:getbucketlocation"
+	arnPrefix      = "arn:aws:s3:::"
+	currentVersion = "2012-10-17"
+	// formerVersion takes ${ for text, so it is refused with a variable.
+	formerVersion = "2008-10-17"
 )
 
-// Policy is a parsed bucket policy. The zero value grants nothing.
+// Policy is a parsed policy. It is immutable. A nil Policy has no statements.
 type Policy struct {
-	grants []grant
-}
-
-type grant struct {
-	action Action
-	// pattern is a resource without the ARN prefix.
-	pattern    string
-	conditions []condition
-}
-
-// Access is an action on an object or, if Key is empty, on a bucket.
-type Access struct {
-	Action      Action
-	Bucket, Key string
-	// Prefix and Delimiter belong to ListBucket.
-	Prefix, Delimiter string
+	statements   []statement
+	needsFormat5 bool
 }
 
 type statement struct {
-	Sid       string
-	Effect    string
-	Principal json.RawMessage
-	Action    oneOrMany[string]
-	Resource  oneOrMany[string]
+	isDeny bool
+	// isPublic means that anybody may be able to use the statement's grant.
+	isPublic   bool
+	principals principalSet
+	actions    actionSet
+	// resources lack arnPrefix.
+	resources        []template
+	negatesResources bool
+	conditions       []condition
+}
 
-	Condition                            map[string]json.RawMessage
-	NotPrincipal, NotAction, NotResource json.RawMessage
+type statementDocument struct {
+	Sid                     string
+	Effect                  string
+	Principal, NotPrincipal json.RawMessage
+	Action, NotAction       oneOrMany[string]
+	Resource, NotResource   oneOrMany[string]
+	Condition               map[string]json.RawMessage
 }
 
 // oneOrMany is a JSON array, or one element without the brackets.
@@ -80,134 +69,185 @@ func decodeStrictly(data []byte, value any) error {
 	return decoder.Decode(value)
 }
 
-// Parse validates the policy of the named bucket.
-func Parse(data []byte, bucket string) (Policy, error) {
+func newMalformedError(format string, arguments ...any) error {
+	return model.Errorf(apierror.MalformedPolicy, format, arguments...)
+}
+
+type parser struct {
+	// bucket is empty for the policy of a role or a session.
+	bucket           string
+	forbidsVariables bool
+	policy           Policy
+}
+
+// ParseBucketPolicy validates the policy of the named bucket.
+func ParseBucketPolicy(data []byte, bucket string) (*Policy, error) {
+	return (&parser{bucket: bucket}).parseDocument(data)
+}
+
+// ParseIdentityPolicy validates the policy of a role or a session, which names no principal.
+func ParseIdentityPolicy(data []byte) (*Policy, error) { return new(parser).parseDocument(data) }
+
+func (p *parser) parseDocument(data []byte) (*Policy, error) {
 	var document struct {
 		Version, ID string
-		Statement   oneOrMany[statement]
+		Statement   oneOrMany[statementDocument]
 	}
 	if err := jsondoc.Validate(data); err != nil {
-		return Policy{}, model.Errorf(apierror.MalformedPolicy, "the policy is not valid: %s", err)
+		return nil, newMalformedError("the policy is not valid: %s", err)
 	}
 	if err := decodeStrictly(data, &document); err != nil {
-		return Policy{}, model.Errorf(apierror.MalformedPolicy, "the policy is not valid: %.200s", err)
+		return nil, newMalformedError("the policy is not valid: %.200s", err)
 	}
 	if len(document.Statement) == 0 {
-		return Policy{}, model.Errorf(apierror.MalformedPolicy, "the policy has no Statement")
+		return nil, newMalformedError("the policy has no Statement")
 	}
-	var parsed Policy
-	for _, entry := range document.Statement {
-		grants, err := entry.listGrants(bucket)
+	p.forbidsVariables = document.Version == formerVersion
+	for index := range document.Statement {
+		parsed, err := p.parseStatement(&document.Statement[index])
 		if err != nil {
-			return Policy{}, err
+			return nil, err
 		}
-		parsed.grants = append(parsed.grants, grants...)
+		p.policy.statements = append(p.policy.statements, parsed)
 	}
+	return &p.policy, nil
+}
+
+func (p *parser) parseStatement(source *statementDocument) (parsed statement, err error) {
+	parsed.isDeny, parsed.negatesResources = source.Effect == "Deny", source.NotResource != nil
+	actions := slices.Concat(source.Action, source.NotAction)
+	resources := slices.Concat(source.Resource, source.NotResource)
+	switch {
+	case !parsed.isDeny && source.Effect != "Allow":
+		return parsed, newMalformedError("a policy statement needs the Effect Allow or Deny, not %.64q", source.Effect)
+	case len(actions) == 0 || (source.Action != nil && source.NotAction != nil):
+		return parsed, newMalformedError("a policy statement needs either Action or NotAction")
+	case len(resources) == 0 || (source.Resource != nil && source.NotResource != nil):
+		return parsed, newMalformedError("a policy statement needs either Resource or NotResource")
+	}
+	p.policy.needsFormat5 = p.policy.needsFormat5 || parsed.isDeny || parsed.negatesResources || source.NotAction != nil
+	if parsed.principals, err = p.parseStatementPrincipals(source, parsed.isDeny); err != nil {
+		return parsed, err
+	}
+	if parsed.actions, err = p.parseActions(actions); err != nil {
+		return parsed, err
+	}
+	if source.NotAction != nil {
+		parsed.actions.invert()
+	}
+	for _, resource := range resources {
+		pattern, err := p.parseResource(resource)
+		if err != nil {
+			return parsed, err
+		}
+		parsed.resources = append(parsed.resources, pattern)
+	}
+	if parsed.conditions, err = p.parseConditions(source.Condition); err != nil {
+		return parsed, err
+	}
+	hidesTags := func(action Action) bool { return action.hasTrait(hidesExistingTags) }
+	if action := parsed.actions.findAction(hidesTags); action != 0 && parsed.needsFacts(ExistingTags) {
+		return parsed, apierror.Unsupported("a policy Condition on s3:ExistingObjectTag for the Action %s", action)
+	}
+	if p.bucket != "" && parsed.isDeny {
+		return parsed, p.checkDenial(source, &parsed)
+	}
+	parsed.isPublic = p.bucket != "" && parsed.principals.hasEveryone &&
+		!slices.ContainsFunc(parsed.conditions, func(c condition) bool { return c.excludesPublic() })
 	return parsed, nil
 }
 
-func (s *statement) listGrants(bucket string) ([]grant, error) {
+func (p *parser) parseStatementPrincipals(source *statementDocument, isDeny bool) (principalSet, error) {
+	hasPrincipal, isNegated := source.Principal != nil, source.NotPrincipal != nil
 	switch {
-	case s.Effect == "Deny":
-		return nil, apierror.Unsupported("a policy statement with Effect Deny")
-	case s.NotPrincipal != nil || s.NotAction != nil || s.NotResource != nil:
-		return nil, apierror.Unsupported("a policy statement with NotPrincipal, NotAction or NotResource")
-	case s.Effect != "Allow" || s.Principal == nil || len(s.Action) == 0 || len(s.Resource) == 0:
-		return nil, model.Errorf(apierror.MalformedPolicy,
-			"a policy statement needs Effect Allow, Principal, Action and Resource")
-	case !isEveryone(s.Principal):
-		return nil, apierror.Unsupported(`a policy Principal other than "*"`)
+	case p.bucket == "" && (hasPrincipal || isNegated):
+		return principalSet{}, newMalformedError("the policy of a role or a session cannot have a Principal")
+	case p.bucket == "":
+		return principalSet{hasEveryone: true}, nil
+	case hasPrincipal == isNegated:
+		return principalSet{}, newMalformedError("a policy statement needs either Principal or NotPrincipal")
+	case hasPrincipal:
+		return p.parsePrincipals(source.Principal, isDeny)
+	case !isDeny:
+		return principalSet{}, newMalformedError("NotPrincipal needs the Effect Deny")
 	}
-	conditions, err := parseConditions(s.Condition)
-	if err != nil {
-		return nil, err
-	}
-	var grants []grant
-	for _, name := range s.Action {
-		action := Action(strings.ToLower(name))
-		if !slices.Contains([]Action{GetObject, GetObjectVersion, ListBucket, GetBucketLocation}, action) {
-			return nil, apierror.Unsupported("the policy Action %.64q", name)
+	set, err := p.parsePrincipals(source.NotPrincipal, isDeny)
+	set.isNegated = true
+	return set, err
+}
+
+func (p *parser) parseActions(patterns []string) (set actionSet, err error) {
+	for _, pattern := range patterns {
+		if !set.addMatches(pattern) {
+			return set, apierror.Unsupported("the policy Action %.64q", pattern)
 		}
-		if slices.ContainsFunc(grants, func(g grant) bool { return g.action == action }) {
-			continue
-		}
-		for _, resource := range s.Resource {
-			pattern, err := parseResource(resource, bucket)
-			if err != nil {
-				return nil, err
-			}
-			grants = append(grants, grant{action, pattern, conditions})
-		}
-	}
-	return grants, nil
-}
-
-func parseResource(resource, bucket string) (string, error) {
-	pattern, isARN := strings.CutPrefix(resource, arnPrefix)
-	if name, _, _ := strings.Cut(pattern, "/"); !isARN || !MatchPattern(name, bucket) {
-		return "", model.Errorf(apierror.MalformedPolicy,
-			"the policy Resource %.200q is not in %s%s", resource, arnPrefix, bucket)
-	}
-	if hasVariable(pattern) {
-		return "", apierror.Unsupported("a variable in the policy Resource %.200q", resource)
-	}
-	return pattern, nil
-}
-
-func isEveryone(principal json.RawMessage) bool {
-	var typed struct{ AWS oneOrMany[string] }
-	return string(principal) == `"*"` ||
-		(decodeStrictly(principal, &typed) == nil && slices.Equal(typed.AWS, []string{"*"}))
-}
-
-// Allows reports whether the policy grants access to everyone.
-func (p Policy) Allows(access Access) bool {
-	resource := access.Bucket
-	if access.Key != "" {
-		resource += "/" + access.Key
-	}
-	rejectsAccess := func(c condition) bool { return c.rejects(access) }
-	for _, entry := range p.grants {
-		isMatch := entry.action == access.Action && MatchPattern(entry.pattern, resource)
-		if isMatch && !slices.ContainsFunc(entry.conditions, rejectsAccess) {
-			return true
-		}
-	}
-	return false
-}
-
-// HasCondition reports whether any statement has a Condition.
-func (p Policy) HasCondition() bool {
-	return slices.ContainsFunc(p.grants, func(g grant) bool { return len(g.conditions) > 0 })
-}
-
-// MatchPattern reports whether text matches pattern, in which * matches any sequence of characters
-// and ? matches one. Only the last * is ever retried, so the time is at most the product of the lengths.
-func MatchPattern(pattern, text string) bool {
-	var retryPattern, retryText string
-	canRetry := false
-	for text != "" {
-		switch {
-		case pattern == "*":
-			return true
-		case strings.HasPrefix(pattern, "*"):
-			pattern = pattern[1:]
-			retryPattern, retryText, canRetry = pattern, text, true
-		case strings.HasPrefix(pattern, "?"):
-			pattern, text = pattern[1:], skipCharacter(text)
-		case strings.HasPrefix(pattern, text[:1]):
-			pattern, text = pattern[1:], text[1:]
-		case canRetry:
-			retryText = skipCharacter(retryText)
-			pattern, text = retryPattern, retryText
+		switch strings.ToLower(pattern) {
+		case "s3:getobject", "s3:getobjectversion", "s3:listbucket", "s3:getbucketlocation":
 		default:
-			return false
+			p.policy.needsFormat5 = true
 		}
 	}
-	return strings.Trim(pattern, "*") == ""
+	return set, nil
 }
 
-func skipCharacter(text string) string {
-	_, size := utf8.DecodeRuneInString(text)
-	return text[size:]
+func (p *parser) parseResource(resource string) (template, error) {
+	pattern, isARN := strings.CutPrefix(resource, arnPrefix)
+	name, _, _ := strings.Cut(pattern, "/")
+	switch {
+	case p.bucket == "" && !isARN && resource != "*":
+		return template{}, newMalformedError(
+			"the policy Resource %.200q must be * or start with %s", resource, arnPrefix)
+	case p.bucket != "" && (!isARN || !MatchPattern(name, p.bucket)):
+		return template{}, newMalformedError("the policy Resource %.200q is not in %s%s", resource, arnPrefix, p.bucket)
+	}
+	return p.parseTemplate(pattern, true)
+}
+
+func (s *statement) needsFacts(facts Facts) bool {
+	return slices.ContainsFunc(s.conditions, func(c condition) bool { return c.key.fact&facts != 0 })
+}
+
+// NeedsFormat5 reports whether release 0.4.0 would fail to parse the policy, and so ignore all of it.
+func (p *Policy) NeedsFormat5() bool { return p.needsFormat5 }
+
+// NeedsFacts reports whether a condition depends on any of facts.
+func (p *Policy) NeedsFacts(facts Facts) bool {
+	return p != nil && slices.ContainsFunc(p.statements, func(s statement) bool { return s.needsFacts(facts) })
+}
+
+// CountScans bounds the passes that one decision makes over a key or a value of the request. A pattern makes one for
+// each text between two *, and one for each byte of a text that follows a * and contains a ?.
+func (p *Policy) CountScans() (count int) {
+	for _, counted := range p.statements {
+		templates := slices.Clone(counted.resources)
+		for _, condition := range counted.conditions {
+			templates = append(templates, condition.templates...)
+		}
+		for _, pattern := range templates {
+			count += pattern.countScans()
+		}
+	}
+	return count
+}
+
+// IsPublic reports whether a bucket policy grants anything to everyone.
+func (p *Policy) IsPublic() bool {
+	return p != nil && slices.ContainsFunc(p.statements, func(s statement) bool { return s.isPublic })
+}
+
+// WithoutPublicGrants returns the policy that is in effect under RestrictPublicBuckets.
+func (p *Policy) WithoutPublicGrants() *Policy {
+	if p == nil {
+		return nil
+	}
+	isPublic := func(s statement) bool { return s.isPublic }
+	return &Policy{statements: slices.DeleteFunc(slices.Clone(p.statements), isPublic)}
+}
+
+// ListAccessKeyIDs returns the access keys and roles that the principals name.
+func (p *Policy) ListAccessKeyIDs() (ids []string) {
+	for index := range p.statements {
+		ids = append(ids, p.statements[index].principals.accessKeyIDs...)
+	}
+	return ids
 }

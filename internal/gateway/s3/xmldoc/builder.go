@@ -35,6 +35,13 @@ func NewBuilder(root string, capacity int) *Builder {
 	return b
 }
 
+// NewBuilderInNamespace starts a document of another service than S3.
+func NewBuilderInNamespace(root, namespace string) *Builder {
+	b := &Builder{root: root}
+	b.Open(root + ` xmlns="` + namespace + `"`)
+	return b
+}
+
 // NewUnqualifiedBuilder starts a document without a namespace, such as an error.
 func NewUnqualifiedBuilder(root string) *Builder {
 	b := &Builder{root: root, data: append(make([]byte, 0, 512), xml.Header...)}

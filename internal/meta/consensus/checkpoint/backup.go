@@ -66,7 +66,7 @@ func (r Receiver) WriteBackup(
 			cancel()
 			isOpen := err == nil
 			if isOpen {
-				err = r.download(ctx, address, checkpoint, indexDirectory)
+				err = r.download(ctx, address, checkpoint, indexDirectory, downloadOptions{})
 			}
 			if err == nil {
 				return writeManifest(ctx, r.FS, directory, checkpoint, createdAt)
@@ -133,6 +133,11 @@ func StageBackup(
 		return model.AppliedPosition{}, err
 	}
 	return model.AppliedPosition{Index: backup.Index, Record: backup.Record}, nil
+}
+
+// GetFilesDirectory returns where the backup in directory has the files of the index.
+func GetFilesDirectory(fileSystem vfs.FS, directory string) string {
+	return fileSystem.PathJoin(directory, filesDirectory)
 }
 
 // VerifyBackup returns an error unless the files of the backup in directory match its manifest.

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/base/buffer"
+	"photostore/internal/base/codec"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/rpc/rpctest"
@@ -27,6 +28,10 @@ type testServer struct {
 	address   string
 	client    *rpc.Client
 	readBytes atomic.Int64
+	// beforeOpen, if set, may fail the call.
+	beforeOpen func() error
+	// Unless isClosing is set, a checkpoint outlives its transfer.
+	isClosing bool
 }
 
 func buildFiles(index model.LogIndex) map[string][]byte {
@@ -60,7 +65,19 @@ func startServerWithCredentials(t *testing.T, credentials *rpc.Credentials) *tes
 	_, server.address = rpctest.StartServer(t, credentials, func(rpcServer *rpc.Server) {
 		wire.MethodOpenCheckpoint.Handle(rpcServer,
 			func(_ context.Context, request *wire.OpenCheckpointRequest) (*wire.Checkpoint, error) {
-				return server.source.Open(request.ResumedID)
+				if server.beforeOpen != nil {
+					if err := server.beforeOpen(); err != nil {
+						return nil, err
+					}
+				}
+				return server.source.Open(request)
+			})
+		wire.MethodCloseCheckpoint.Handle(rpcServer,
+			func(_ context.Context, id *wire.CheckpointID) (*rpc.Empty, error) {
+				if !server.isClosing {
+					return &rpc.Empty{}, nil
+				}
+				return &rpc.Empty{}, server.source.Close(*id)
 			})
 		wire.MethodReadCheckpoint.HandleInline(rpcServer,
 			func(request *wire.ReadCheckpointRequest, _ *buffer.Buffer, responder rpc.Responder[rpc.Empty]) {
@@ -142,7 +159,8 @@ func TestFetchResumesAfterCrashAtEachStep(t *testing.T) {
 
 	// Once the checkpoint is gone, no file of it may be mixed into the next one.
 	require.NoError(t, server.source.Close(first.ID))
-	require.NoError(t, writeFile(disk, getIDPath("staged"), fmt.Append(nil, first.ID)))
+	require.NoError(t, writeFile(disk, getRecordPath("staged"),
+		codec.Marshal(stagedRecord{Address: server.address, Checkpoint: *first})))
 	fetched, err := server.newReceiver(disk).Fetch(t.Context(), server.address, "staged")
 	require.NoError(t, err)
 	require.NotEqual(t, first.ID, fetched.ID)
@@ -151,7 +169,7 @@ func TestFetchResumesAfterCrashAtEachStep(t *testing.T) {
 
 func TestSourceBoundsCheckpointsAndReads(t *testing.T) {
 	source := startTestServer(t).source
-	oldest, err := source.Open(0)
+	oldest, err := source.Open(&wire.OpenCheckpointRequest{})
 	require.NoError(t, err)
 	for _, request := range []wire.ReadCheckpointRequest{
 		{Name: "../absent", Length: 1},
@@ -164,7 +182,7 @@ func TestSourceBoundsCheckpointsAndReads(t *testing.T) {
 		require.Error(t, err, "%+v", request)
 	}
 	for range maxCheckpointCount {
-		_, err := source.Open(0)
+		_, err := source.Open(&wire.OpenCheckpointRequest{})
 		require.NoError(t, err)
 	}
 	_, err = source.Read(&wire.ReadCheckpointRequest{ID: oldest.ID, Name: "file-1", Length: 1})
@@ -277,4 +295,38 @@ func TestFetchEndsWhenTheSourceHangsInItsVerification(t *testing.T) {
 	_, err := receiver.Fetch(ctx, address, "staged")
 	require.NoError(t, ctx.Err(), "CallTimeout did not end the transfer")
 	require.ErrorIs(t, err, errCorruptCopy)
+}
+
+// A checkpoint of 240,000 tables takes longer to create than the first call timeout.
+func TestCreationThatOutlastsTheCallTimeoutIsNotRepeated(t *testing.T) {
+	server, disk := startTestServer(t), vfs.NewMem()
+	create, hasStarted, mayFinish := server.source.create, make(chan struct{}), make(chan struct{})
+	signalStart := sync.OnceFunc(func() { close(hasStarted) })
+	server.source.create = func(directory string) (model.AppliedPosition, error) {
+		signalStart()
+		<-mayFinish
+		return create(directory)
+	}
+	receiver := server.newReceiver(disk)
+	receiver.ID = 1
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		<-hasStarted
+		cancel()
+	}()
+	_, err := receiver.Fetch(ctx, server.address, "copy")
+	require.Error(t, err)
+	close(mayFinish)
+
+	other, err := server.source.Open(&wire.OpenCheckpointRequest{ReceiverID: 2})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, other.Position.Index, "another receiver gets a checkpoint of its own")
+	fetched, err := receiver.Fetch(t.Context(), server.address, "copy")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, fetched.Position.Index)
+	requireFiles(t, disk, "copy", 1)
+
+	fetched, err = receiver.Fetch(t.Context(), server.address, "copy")
+	require.NoError(t, err)
+	require.EqualValues(t, 3, fetched.Position.Index, "a checkpoint that was read is not given again")
 }

@@ -107,15 +107,18 @@ func checkFreeSpace(fileSystem vfs.FS, directory string, files []wire.Checkpoint
 	if err != nil {
 		return err
 	}
-	var neededBytes int64
-	for _, file := range files {
-		neededBytes += file.Size
-	}
-	if neededBytes > int64(usage.AvailBytes) {
+	if neededBytes := sumSizes(files); neededBytes > int64(usage.AvailBytes) {
 		return model.Errorf(model.CodeDiskFull, "the copy needs %d more bytes in %s, and %d are free",
 			neededBytes, directory, usage.AvailBytes)
 	}
 	return nil
+}
+
+func sumSizes(files []wire.CheckpointFile) (byteCount int64) {
+	for _, file := range files {
+		byteCount += file.Size
+	}
+	return byteCount
 }
 
 func copyChunks(ctx context.Context, read chunkReader, file wire.CheckpointFile, writer io.Writer) error {

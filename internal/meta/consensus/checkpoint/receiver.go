@@ -4,8 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"strconv"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +22,8 @@ type Receiver struct {
 	FS       vfs.FS
 	Client   *rpc.Client
 	Verifier Verifier
+	// ID is the wire.OpenCheckpointRequest.ReceiverID of Fetch.
+	ID uint64
 	// Operator is logged by the member that provides a backup.
 	Operator string
 	// CallTimeout, unless zero, limits each call to the member that provides a checkpoint. A member
@@ -31,6 +32,13 @@ type Receiver struct {
 	// AbortsSlowTransfer enables ErrSlowSource, if CallTimeout is set. A caller clears it for its later
 	// attempts, because every member may be slow.
 	AbortsSlowTransfer bool
+	// RefreshInterval, unless zero, is the time after which Fetch continues from a new checkpoint. That frees the
+	// tables that the source's compactions have replaced, and shortens the log that follows the snapshot.
+	RefreshInterval time.Duration
+	// PrefersRecordedSource makes Fetch continue a large transfer from its own source, whichever address it is given.
+	PrefersRecordedSource bool
+	// Logger, if set, receives the progress of Fetch.
+	Logger *slog.Logger
 }
 
 func (r Receiver) applyCallTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -40,60 +48,32 @@ func (r Receiver) applyCallTimeout(ctx context.Context) (context.Context, contex
 	return context.WithTimeout(ctx, r.CallTimeout)
 }
 
-// Fetch copies a checkpoint of the member at address to directory. If an earlier call was
-// interrupted, also by a crash, and the member still has that checkpoint, complete files are kept.
-// If the member has evicted it, the tables that its new checkpoint shares are kept.
-func (r Receiver) Fetch(ctx context.Context, address, directory string) (*wire.Checkpoint, error) {
-	// The ID file exists while directory holds only files of that checkpoint.
-	idPath := getIDPath(directory)
-	idText, err := readFile(r.FS, idPath)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	// A missing ID parses as zero, which names no checkpoint.
-	resumedID, _ := strconv.ParseUint(string(idText), 10, 64)
-	openCtx, cancel := r.applyCallTimeout(ctx)
+// downloadOptions may be zero.
+type downloadOptions struct {
+	// timeout, unless zero, ends the copy with errRoundEnded.
+	timeout time.Duration
+	// onVerified, if set, is called concurrently.
+	onVerified func(wire.CheckpointFile)
+}
+
+func (r Receiver) closeCheckpoint(ctx context.Context, address string, id wire.CheckpointID) {
+	ctx, cancel := r.applyCallTimeout(ctx)
 	defer cancel()
-	checkpoint, err := wire.MethodOpenCheckpoint.Call(openCtx, r.Client, address,
-		&wire.OpenCheckpointRequest{ResumedID: wire.CheckpointID(resumedID)})
-	if err != nil {
-		return nil, err
-	}
-	if checkpoint.ID != wire.CheckpointID(resumedID) {
-		if err := keepOnly(r.FS, directory, checkpoint.UnchangedNames); err != nil {
-			return nil, err
-		}
-		if err := writeID(r.FS, directory, checkpoint.ID); err != nil {
-			return nil, err
-		}
-	}
-	if err := r.download(ctx, address, checkpoint, directory); errors.Is(err, errCorruptCopy) {
-		return nil, errors.Join(err, Discard(r.FS, directory))
-	} else if err != nil {
-		return nil, err
-	}
-	// An install may change the files, so they must not be resumed after it has begun.
-	return checkpoint, errors.Join(r.FS.Remove(idPath), syncParent(r.FS, idPath))
-}
-
-// Discard durably deletes what Fetch has left in and beside directory.
-func Discard(fileSystem vfs.FS, directory string) error {
-	return errors.Join(fileSystem.RemoveAll(getIDPath(directory)), fileSystem.RemoveAll(directory),
-		syncParent(fileSystem, directory))
-}
-
-func getIDPath(directory string) string { return directory + ".id" }
-
-func writeID(fileSystem vfs.FS, directory string, id wire.CheckpointID) error {
-	return writeFile(fileSystem, getIDPath(directory), strconv.AppendUint(nil, uint64(id), 10))
+	// If this call fails, the checkpoint expires.
+	_, _ = wire.MethodCloseCheckpoint.Call(ctx, r.Client, address, &id)
 }
 
 // download copies and verifies checkpoint, and lets the member delete it.
-func (r Receiver) download(ctx context.Context, address string, checkpoint *wire.Checkpoint, directory string) error {
+func (r Receiver) download(
+	ctx context.Context, address string, checkpoint *wire.Checkpoint, directory string, options downloadOptions,
+) error {
 	var receivedBytes atomic.Int64
 	copyCtx, stopCopy := context.WithCancelCause(ctx)
 	if r.AbortsSlowTransfer && r.CallTimeout != 0 {
 		go func() { stopCopy(r.monitorSource(copyCtx, address, &receivedBytes)) }()
+	}
+	if options.timeout != 0 {
+		defer time.AfterFunc(options.timeout, func() { stopCopy(errRoundEnded) }).Stop()
 	}
 	read := func(ctx context.Context, name string, offset int64, length int) (*buffer.Buffer, error) {
 		ctx, cancel := r.applyCallTimeout(ctx)
@@ -113,11 +93,16 @@ func (r Receiver) download(ctx context.Context, address string, checkpoint *wire
 	}
 	err := copyFiles(copyCtx, newChunkWindow().limitReader(read), checkpoint.Files, r.FS, directory, maxWindowSize,
 		func(ctx context.Context, file wire.CheckpointFile) error {
-			return markCorrupt(ctx, r.Verifier.VerifyFile(ctx, r.FS, r.FS.PathJoin(directory, file.Name)))
+			err := r.Verifier.VerifyFile(ctx, r.FS, r.FS.PathJoin(directory, file.Name))
+			if err == nil && options.onVerified != nil {
+				options.onVerified(file)
+			}
+			return markCorrupt(ctx, err)
 		})
 	stopCopy(nil)
 	cause := context.Cause(copyCtx)
-	if err != nil && errors.Is(cause, ErrSlowSource) && !errors.Is(err, errCorruptCopy) {
+	isStopped := errors.Is(cause, ErrSlowSource) || errors.Is(cause, errRoundEnded)
+	if err != nil && isStopped && !errors.Is(err, errCorruptCopy) {
 		return cause
 	}
 	if err == nil {
@@ -126,10 +111,7 @@ func (r Receiver) download(ctx context.Context, address string, checkpoint *wire
 	if err != nil && !errors.Is(err, errCorruptCopy) {
 		return err
 	}
-	closeCtx, cancel := r.applyCallTimeout(ctx)
-	defer cancel()
-	// If this call fails, the checkpoint expires.
-	_, _ = wire.MethodCloseCheckpoint.Call(closeCtx, r.Client, address, &checkpoint.ID)
+	r.closeCheckpoint(ctx, address, checkpoint.ID)
 	if err == nil {
 		return nil
 	}

@@ -5,7 +5,6 @@ package checkpoint
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,6 +28,8 @@ const (
 	idleTimeout = 5 * time.Minute
 	// maxCheckpointCount allows every other member of the largest group and two backups at once.
 	maxCheckpointCount = 10
+	// tableSuffix ends the name of a file that never changes.
+	tableSuffix = ".sst"
 )
 
 // Source holds the checkpoints that other processes are copying. It is safe for concurrent use.
@@ -41,12 +42,13 @@ type Source struct {
 	createMutex sync.Mutex
 	mutex       sync.Mutex
 	leases      map[wire.CheckpointID]*lease
-	evictions   map[wire.CheckpointID]eviction
 }
 
 type lease struct {
 	checkpoint        *wire.Checkpoint
 	createdAt, usedAt time.Time
+	// receiverID is that of the request that created the checkpoint, until a call names the checkpoint's own ID.
+	receiverID uint64
 }
 
 // NewSource deletes the checkpoints that an earlier process left in directory. create writes a
@@ -56,29 +58,35 @@ func NewSource(
 ) (*Source, error) {
 	source := &Source{
 		fileSystem: fileSystem, directory: directory, create: create, leases: map[wire.CheckpointID]*lease{},
-		evictions: map[wire.CheckpointID]eviction{},
 	}
 	return source, errors.Join(fileSystem.RemoveAll(directory), fileSystem.MkdirAll(directory, directoryMode))
 }
 
-// Open returns the checkpoint resumedID if it still exists, and otherwise a new one.
-func (s *Source) Open(resumedID wire.CheckpointID) (*wire.Checkpoint, error) {
-	if checkpoint := s.renewLease(resumedID); checkpoint != nil {
+// Open returns the checkpoint request.ResumedID if it still exists, or else the unread one of request.ReceiverID, or
+// else a new one.
+func (s *Source) Open(request *wire.OpenCheckpointRequest) (*wire.Checkpoint, error) {
+	if checkpoint := s.renewLease(request.ResumedID); checkpoint != nil {
 		return checkpoint, nil
 	}
-	created, err := s.Create(s.create)
-	if err != nil {
-		return nil, err
+	// This waits for the creation that an earlier call has begun.
+	s.createMutex.Lock()
+	defer s.createMutex.Unlock()
+	if checkpoint := s.renewUnreadLease(request.ReceiverID); checkpoint != nil {
+		return checkpoint, nil
 	}
-	opened := *created
-	opened.UnchangedNames = s.listUnchangedTables(resumedID, created)
-	return &opened, nil
+	return s.createLocked(s.create, request.ReceiverID)
 }
 
 // Create returns a new checkpoint, which create writes to a new directory.
 func (s *Source) Create(create func(directory string) (model.AppliedPosition, error)) (*wire.Checkpoint, error) {
 	s.createMutex.Lock()
 	defer s.createMutex.Unlock()
+	return s.createLocked(create, 0)
+}
+
+func (s *Source) createLocked(
+	create func(directory string) (model.AppliedPosition, error), receiverID uint64,
+) (*wire.Checkpoint, error) {
 	if err := s.closeUnused(maxCheckpointCount - 1); err != nil {
 		return nil, err
 	}
@@ -95,7 +103,9 @@ func (s *Source) Create(create func(directory string) (model.AppliedPosition, er
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.leases[checkpoint.ID] = &lease{checkpoint: checkpoint, createdAt: createdAt, usedAt: time.Now()}
+	s.leases[checkpoint.ID] = &lease{
+		checkpoint: checkpoint, createdAt: createdAt, usedAt: time.Now(), receiverID: receiverID,
+	}
 	return checkpoint, nil
 }
 
@@ -135,14 +145,10 @@ func (s *Source) Close(id wire.CheckpointID) error {
 }
 
 // CloseExpired deletes the checkpoints that have not been used for idleTimeout.
-func (s *Source) CloseExpired() error {
-	s.mutex.Lock()
-	maps.DeleteFunc(s.evictions, func(_ wire.CheckpointID, evicted eviction) bool {
-		return time.Since(evicted.evictedAt) > idleTimeout
-	})
-	s.mutex.Unlock()
-	return s.closeUnused(maxCheckpointCount)
-}
+func (s *Source) CloseExpired() error { return s.closeUnused(maxCheckpointCount) }
+
+// Evict deletes every checkpoint, to free the tables that compactions have replaced, and returns their number.
+func (s *Source) Evict() (count int, err error) { return len(s.listLeases()), s.closeUnused(0) }
 
 // CloseIdle deletes the checkpoints from before createdBefore that have not been used for maxIdleTime, and
 // reports whether those were all from before that time.
@@ -191,8 +197,20 @@ func (s *Source) renewLease(id wire.CheckpointID) *wire.Checkpoint {
 	if lease == nil {
 		return nil
 	}
-	lease.usedAt = time.Now()
+	lease.usedAt, lease.receiverID = time.Now(), 0
 	return lease.checkpoint
+}
+
+func (s *Source) renewUnreadLease(receiverID uint64) *wire.Checkpoint {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, lease := range s.leases {
+		if receiverID != 0 && lease.receiverID == receiverID {
+			lease.usedAt = time.Now()
+			return lease.checkpoint
+		}
+	}
+	return nil
 }
 
 func (s *Source) getDirectory(id wire.CheckpointID) string {
@@ -212,6 +230,9 @@ func listFiles(fileSystem vfs.FS, directory string) ([]wire.CheckpointFile, erro
 			return nil, err
 		}
 		files[index] = wire.CheckpointFile{Name: name, Size: info.Size()}
+		if strings.HasSuffix(name, tableSuffix) {
+			files[index].TableModifiedAt = info.ModTime().UnixNano()
+		}
 	}
 	return files, nil
 }

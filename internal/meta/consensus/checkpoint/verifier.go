@@ -4,9 +4,13 @@ import (
 	"context"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"photostore/internal/cluster/model"
 )
+
+// verificationWorkerCount bounds the reads that a verification has in the disk's queue.
+const verificationWorkerCount = 4
 
 // Verifier checks what the storage medium holds of a checkpoint. It is safe for concurrent use.
 type Verifier interface {
@@ -16,8 +20,7 @@ type Verifier interface {
 	VerifyPosition(fileSystem vfs.FS, directory string, logIndex model.LogIndex) error
 }
 
-// Verify returns an error unless the medium holds an intact checkpoint at logIndex in directory. It reads
-// one file at a time.
+// Verify returns an error unless the medium holds an intact checkpoint at logIndex in directory.
 func Verify(
 	ctx context.Context, verifier Verifier, fileSystem vfs.FS, directory string, logIndex model.LogIndex,
 ) error {
@@ -25,13 +28,18 @@ func Verify(
 	if err != nil {
 		return err
 	}
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(verificationWorkerCount)
 	for _, name := range names {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if err := verifier.VerifyFile(ctx, fileSystem, fileSystem.PathJoin(directory, name)); err != nil {
-			return err
-		}
+		workers.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return verifier.VerifyFile(ctx, fileSystem, fileSystem.PathJoin(directory, name))
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return err
 	}
 	return verifier.VerifyPosition(fileSystem, directory, logIndex)
 }

@@ -1,5 +1,3 @@
-// Package raftlog stores one member's Raft log, term and vote in a Pebble instance of their own,
-// so that a stall of the state machine cannot block an append and a checkpoint carries no vote.
 package raftlog
 
 import (

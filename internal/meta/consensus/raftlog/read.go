@@ -51,42 +51,53 @@ func (l *Log) Term(index uint64) (uint64, error) {
 	return term, nil
 }
 
-// Entries implements raft.Storage.
+// Entries implements raft.Storage. It reads the disk without the mutex, which appends and quorum reads need.
 func (l *Log) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if low <= l.base.Index {
-		return nil, raft.ErrCompacted
+	page := entryPage{maxBytes: maxBytes}
+	iterator, err := l.openEntries(low, high, &page)
+	if iterator == nil {
+		return page.entries, err
 	}
-	if high > l.last.Index+1 {
-		return nil, raft.ErrUnavailable
-	}
-	var entries []*raftpb.Entry
-	var totalBytes uint64
-	addEntry := func(entry *raftpb.Entry) bool {
-		totalBytes += getEntrySize(entry)
-		if len(entries) > 0 && totalBytes > maxBytes {
-			return false
-		}
-		entries = append(entries, entry)
-		return true
-	}
-	if first := l.getFirstTailIndex(); low >= first {
-		for _, entry := range l.tail[low-first : high-first] {
-			if !addEntry(entry) {
-				break
-			}
-		}
-		return entries, nil
-	}
-	iterator, err := l.newEntryIterator(low, high)
-	if err != nil {
-		return nil, err
-	}
-	for isValid := iterator.First(); isValid && addEntry(decodeEntry(iterator.Key(), iterator.Value())); {
+	for isValid := iterator.First(); isValid && page.addEntry(decodeEntry(iterator.Key(), iterator.Value())); {
 		isValid = iterator.Next()
 	}
-	return entries, iterator.Close()
+	return page.entries, iterator.Close()
+}
+
+// openEntries fills page if the entries are in memory. Otherwise it returns an iterator, which no later write affects.
+func (l *Log) openEntries(low, high uint64, page *entryPage) (*pebble.Iterator, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	first := l.getFirstTailIndex()
+	switch {
+	case low <= l.base.Index:
+		return nil, raft.ErrCompacted
+	case high > l.last.Index+1:
+		return nil, raft.ErrUnavailable
+	case low < first:
+		return l.newEntryIterator(low, high)
+	}
+	for _, entry := range l.tail[low-first : high-first] {
+		if !page.addEntry(entry) {
+			break
+		}
+	}
+	return nil, nil
+}
+
+// entryPage holds at least one entry, and further ones within maxBytes.
+type entryPage struct {
+	entries              []*raftpb.Entry
+	totalBytes, maxBytes uint64
+}
+
+func (p *entryPage) addEntry(entry *raftpb.Entry) (isAdded bool) {
+	p.totalBytes += getEntrySize(entry)
+	if len(p.entries) > 0 && p.totalBytes > p.maxBytes {
+		return false
+	}
+	p.entries = append(p.entries, entry)
+	return true
 }
 
 // FindTruncationIndex returns the highest index after which at least retainedBytes are stored, or

@@ -147,7 +147,9 @@ func (c *Core) isSupersededBy(report wire.MemberReport) bool {
 		return true
 	}
 	isLasting := c.now-c.fork.conflicts[report.ID].firstReportedAt >= conflictTicks
-	return isLasting && report.IsLeader && c.leader == raft.None && report.MembershipIndex >= c.record.MembershipIndex
+	// The indexes of two branches have no order, so a proof takes precedence over them.
+	hasNewerMembers := report.IsProven || report.MembershipIndex >= c.record.MembershipIndex
+	return isLasting && report.IsLeader && c.leader == raft.None && hasNewerMembers
 }
 
 // isOnOtherBranch keeps the entries of a conflicting branch from restricting votes.

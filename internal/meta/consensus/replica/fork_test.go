@@ -257,3 +257,25 @@ func TestChecksumIsScheduledAcrossRestarts(t *testing.T) {
 	}
 	require.NotZero(t, only.core.GetReport().Checksum.Index)
 }
+
+// The membership indexes of two branches have no order.
+func TestMemberWithALaterMemberListLeavesALostBranch(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.commit(2)
+	c.runTicks(2)
+	forked, _ := c.forkLog(true, func() {
+		c.commitMaintenance(30)
+		learner := c.addEmptyNode()
+		require.NoError(t, c.addMember(learner.core.GetReport()))
+		require.NoError(t, c.removeMember(learner.name))
+		c.crash(learner)
+	})
+	c.commit(10)
+	c.resume(forked)
+	for range 60 * ticksPerSecond {
+		c.trustLeader(replica.TrustProven)
+		c.runTicks(1)
+	}
+	require.False(t, forked.core.HasForkedProposals(c.findLeader().core))
+	c.requireConverged()
+}

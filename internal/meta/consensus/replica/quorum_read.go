@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 
 	"go.etcd.io/raft/v3"
@@ -134,7 +135,7 @@ func (s *Storage) AnswerQuorumRead(
 	if err != nil {
 		return nil, err
 	}
-	record, err := DecodeRecord(position)
+	view, err := s.describeView(position)
 	if err != nil {
 		return nil, err
 	}
@@ -142,10 +143,32 @@ func (s *Storage) AnswerQuorumRead(
 	if getStatus().QuorumReadID != response.MemberID {
 		return nil, errNoQuorumReads
 	}
+	record := &view.record
 	response.Applied = model.Witness{Group: record.Group, Term: record.Applied.Term, Index: position.Index}
-	response.State.Witness, response.Voters = response.Applied, record.buildConfState().GetVoters()
+	response.State.Witness, response.Voters = response.Applied, view.voters
 	probe.HoldsWitness = holdsEntry && request.Witness.Group == record.Group
 	return response, nil
+}
+
+// viewRecord is the immutable decoding of a view's position.
+type viewRecord struct {
+	record  Record
+	encoded []byte
+	voters  []uint64
+}
+
+// describeView decodes position, unless the previous call has. Many quorum reads share a view.
+func (s *Storage) describeView(position model.AppliedPosition) (*viewRecord, error) {
+	if last := s.lastView.Load(); last != nil && bytes.Equal(last.encoded, position.Record) {
+		return last, nil
+	}
+	record, err := DecodeRecord(position)
+	if err != nil {
+		return nil, err
+	}
+	described := &viewRecord{record, position.Record, record.buildConfState().GetVoters()}
+	s.lastView.Store(described)
+	return described, nil
 }
 
 var errNoQuorumReads = model.Errorf(model.CodeUnavailable,

@@ -7,9 +7,9 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// StateMachine is the deterministic state that the group replicates. An error from Apply, Sync or
+// StateMachine is the deterministic state that the group replicates. An error from StartApply, Apply, Sync or
 // Install stops the member. Apply, Install, StartLineage and PrepareChecksum never overlap each
-// other; Sync and Checkpoint may overlap Apply, but not Install.
+// other; Sync and Checkpoint may overlap StartApply and Apply, but not Install.
 type StateMachine interface {
 	// GetPosition returns the position last stored by Apply or Install, or zero for an empty state.
 	GetPosition() model.AppliedPosition
@@ -18,6 +18,11 @@ type StateMachine interface {
 	// stores position atomically with their effects. They are visible to readers on return, but
 	// need not be durable. The outcome must not depend on how the log is divided into calls.
 	Apply(proposals []model.Proposal, position model.AppliedPosition) ([][]byte, error)
+
+	// StartApply may do a part of the work of a later Apply with the same arguments, which nothing can observe yet.
+	// It may overlap the Apply of earlier calls, and PrepareChecksum. Until each call has had its Apply, in the
+	// same order, there is no other Apply, no Install and no StartLineage.
+	StartApply(proposals []model.Proposal, position model.AppliedPosition) error
 
 	// ListEffects returns the lookups that proposal can change if it is applied. The result depends only
 	// on proposal.Data. ListEffects may overlap every other call.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -34,28 +33,9 @@ type AppendTask struct {
 // HasEntries reports whether the task writes log entries, and so needs a sync.
 func (t AppendTask) HasEntries() bool { return len(t.entries) > 0 }
 
-// ApplyTask holds committed entries. Tasks are executed and completed in the order of their issue.
-type ApplyTask struct{ message *raftpb.Message }
-
-// ApplyResult is the outcome of consecutive apply tasks.
-type ApplyResult struct {
-	// Checksums lists the state checksums to compute. The caller calls each Compute once, and passes
-	// the outcome to Core.CompleteChecksum.
-	Checksums []ChecksumTask
-
-	tasks   []ApplyTask
-	record  Record
-	results map[uint64][]byte
-}
-
-// ChecksumTask computes the checksum of the state at Index.
-type ChecksumTask struct {
-	Index   uint64
-	Compute func(ctx context.Context) (uint64, error)
-}
-
 // Storage executes the disk work of a Core. Its methods block, and any error is fatal to the
-// member. One Append, one Apply, one TruncateLog and any Checkpoint may run at the same time.
+// member. One Append, one StartApply, one FinishApply, one TruncateLog and any Checkpoint may run at
+// the same time.
 type Storage struct {
 	log             *raftlog.Log
 	machine         StateMachine
@@ -67,6 +47,9 @@ type Storage struct {
 
 	initialState  raftlog.State
 	initialRecord Record
+	// startedPosition belongs to the last StartApply, or is nil if the state machine has reached that.
+	startedPosition atomic.Pointer[model.AppliedPosition]
+	lastView        atomic.Pointer[viewRecord]
 	// changes covers every entry that was appended to log.
 	changes atomic.Pointer[quorumread.ChangeTable]
 }
@@ -183,53 +166,6 @@ func (s *Storage) installStaged(applied model.EntryID) error {
 	return s.log.Reset(history)
 }
 
-// Apply applies the entries of tasks to the state machine, in as few calls as possible.
-func (s *Storage) Apply(tasks []ApplyTask) (ApplyResult, error) {
-	record, err := DecodeRecord(s.machine.GetPosition())
-	if err != nil {
-		return ApplyResult{}, err
-	}
-	result := ApplyResult{tasks: tasks, record: record, results: map[uint64][]byte{}}
-	var proposals []model.Proposal
-	for _, task := range tasks {
-		for _, entry := range task.message.GetEntries() {
-			index, data := entry.GetIndex(), entry.GetData()
-			if index != result.record.Applied.Index+1 {
-				return result, fmt.Errorf("log entry %d does not follow the applied index %d",
-					index, result.record.Applied.Index)
-			}
-			result.record.Applied = model.EntryID{Term: entry.GetTerm(), Index: index}
-			switch {
-			case entry.GetType() == raftpb.EntryConfChangeV2:
-				result.record.MembershipIndex = index
-				result.record.Members, err = decodeMembership(entry)
-				result.record.IsForming = result.record.IsForming &&
-					countVoters(result.record.Members) < len(result.record.Members)
-			case len(data) == 0:
-			case data[0] == entryKindProposal:
-				proposals = append(proposals, model.Proposal{Index: model.LogIndex(index), Data: data[1:]})
-			case data[0] == entryKindChecksum:
-				err = s.applyProposals(proposals, &result)
-				if err == nil {
-					result.Checksums = append(result.Checksums, ChecksumTask{
-						Index: index, Compute: s.machine.PrepareChecksum(),
-					})
-				}
-				proposals = nil
-			default:
-				err = fmt.Errorf("entry kind %d needs a newer version of photostore", data[0])
-			}
-			if err != nil {
-				return result, fmt.Errorf("apply log entry %d: %w", index, err)
-			}
-		}
-	}
-	if uint64(s.machine.GetPosition().Index) < result.record.Applied.Index {
-		err = s.applyProposals(proposals, &result)
-	}
-	return result, err
-}
-
 // ListProposals returns the proposals from log index first to last that are to be applied or appended.
 func (o *Output) ListProposals(first, last uint64) (proposals []model.Proposal) {
 	addEntries := func(entries []*raftpb.Entry) {
@@ -249,17 +185,6 @@ func (o *Output) ListProposals(first, last uint64) (proposals []model.Proposal) 
 		addEntries(task.entries)
 	}
 	return proposals
-}
-
-func (s *Storage) applyProposals(proposals []model.Proposal, result *ApplyResult) error {
-	results, err := s.machine.Apply(proposals, result.record.EncodePosition())
-	if err != nil {
-		return err
-	}
-	for index, proposal := range proposals {
-		result.results[uint64(proposal.Index)] = results[index]
-	}
-	return nil
 }
 
 // Checkpoint writes a consistent copy of the state and of its history to directory.

@@ -55,6 +55,9 @@ func (m *Machine) GetLineage() int { return m.getState().Lineage }
 // GetPosition implements replica.StateMachine.
 func (m *Machine) GetPosition() model.AppliedPosition { return m.getState().Position }
 
+// StartApply implements replica.StateMachine.
+func (*Machine) StartApply([]model.Proposal, model.AppliedPosition) error { return nil }
+
 // Apply implements replica.StateMachine.
 func (m *Machine) Apply(proposals []model.Proposal, position model.AppliedPosition) ([][]byte, error) {
 	m.mutex.Lock()

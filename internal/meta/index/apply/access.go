@@ -1,26 +1,88 @@
 package apply
 
 import (
+	"slices"
+
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
 )
 
-// checkAccess repeats the parts of a gateway's authorization that can change while a request's body arrives.
+// checkAccess refuses a command if what a gateway's authorization rested on has changed while the request's body
+// arrived. An anonymous command has a PolicyVersion, since only a policy can have allowed it.
 func (t *Transaction) checkAccess(command *indexcmd.Command) error {
-	if command.AccessKey.ID == "" || t.Format < model.Format4 {
+	if (command.AccessKey.ID == "" && command.PolicyVersion == 0) || t.Format < model.Format4 {
 		return nil
 	}
 	accessKey := t.AccessKeys[command.AccessKey.ID]
-	if accessKey == nil || accessKey.CreatedAt != command.AccessKey.CreatedAt {
+	if command.AccessKey.ID != "" && (accessKey == nil || accessKey.CreatedAt != command.AccessKey.CreatedAt) {
 		return indexcmd.ErrAccessKeyRevoked
 	}
-	if update := command.UpdateObject; update != nil && update.SetTags && accessKey.DeniesDestruction {
-		bucket := t.BucketsByID[update.Target.Bucket]
-		if bucket != nil && bucket.Versioning != model.VersioningEnabled {
-			return model.Errorf(model.CodeAccessDenied,
-				"the access key may not change tags, because the bucket %q does not have versioning enabled",
-				bucket.Name)
-		}
+	bucket := t.BucketsByID[command.GetAuthorizedBucket()]
+	if bucket == nil {
+		return nil
 	}
+	update := command.UpdateObject
+	if update != nil && update.SetTags && accessKey != nil && accessKey.DeniesDestruction &&
+		bucket.Versioning != model.VersioningEnabled {
+		return model.Errorf(model.CodeAccessDenied,
+			"the access key may not change tags, because the bucket %q does not have versioning enabled", bucket.Name)
+	}
+	switch {
+	case t.Format < model.Format5:
+		return nil
+	case command.PolicyVersion != model.SumPolicyVersions(accessKey, bucket):
+		return indexcmd.ErrPolicyChanged
+	case command.DeleteBucket != nil:
+		return checkQuotaRemoval(accessKey, bucket)
+	case update != nil && update.ChecksTags:
+		return t.checkExpectedTags(update)
+	}
+	return nil
+}
+
+// checkExpectedTags leaves the errors of a missing version to updateObject.
+func (t *Transaction) checkExpectedTags(update *indexcmd.UpdateObject) error {
+	key, err := t.openKey(update.Target, t.batch.knownIndex)
+	if err != nil {
+		return err
+	}
+	row := t.findKeyVersion(key, update.Version)
+	if row != nil && !row.IsDeleteMarker && !slices.Equal(row.Attributes.Tags, update.ExpectedTags) {
+		return model.Errorf(model.CodeUnavailable, "the tags on which a policy depends changed during the request")
+	}
+	return nil
+}
+
+// changePolicy checks a command that replaces a document of bucket, and counts it if it changes the policy in effect.
+func (t *Transaction) changePolicy(bucket *model.Bucket, command *indexcmd.UpdateBucket) error {
+	isPolicy, hasFormat5 := command.DocumentKind == model.DocumentPolicy, t.Format >= model.Format5
+	if hasFormat5 && (isPolicy || command.DocumentKind == model.DocumentPublicAccessBlock) {
+		bucket.PolicyVersion++
+	}
+	if isPolicy && len(command.Document) > 0 && (!hasFormat5 || !command.IsPrivatePolicy) {
+		return bucket.CheckNewPublicPolicy()
+	}
+	return nil
+}
+
+func (t *Transaction) updateAccessKey(command *indexcmd.UpdateAccessKey) error {
+	previous := t.AccessKeys[command.ID]
+	if previous == nil {
+		return model.Errorf(model.CodeNotFound, "access key %q does not exist", command.ID)
+	}
+	key := *previous
+	if command.Role != nil {
+		if key.Role == nil {
+			return model.Errorf(model.CodeInvalidArgument, "access key %q is not a role", command.ID)
+		}
+		key.Role = command.Role
+		key.PolicyVersion++
+	}
+	assignIfSet(&key.Limits.RequestsPerSecond, command.RequestsPerSecond)
+	assignIfSet(&key.Limits.BytesPerSecond, command.BytesPerSecond)
+	t.editConfig()
+	t.AccessKeys[key.ID] = &key
+	t.setRecord(rows.TableAccessKey.EncodeName(key.ID), &key)
 	return nil
 }

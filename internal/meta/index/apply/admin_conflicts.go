@@ -12,11 +12,15 @@ func nameAdminScope(command *indexcmd.Command) string {
 	switch change, update := command.MapChange, command.UpdateSettings; {
 	case command.CreateAccessKey != nil:
 		return "access key " + command.CreateAccessKey.ID
+	case command.UpdateAccessKey != nil:
+		return "access key " + command.UpdateAccessKey.ID
 	case command.RevokeAccessKey != nil:
 		return "access key " + *command.RevokeAccessKey
 	case change != nil && (change.SetWeight != nil || change.Maintenance != nil ||
 		len(change.Retire)+len(change.CancelRetirement)+len(change.Forget) > 0):
 		return "the list of data nodes"
+	case command.UpdateDestination != nil:
+		return "event destination " + command.UpdateDestination.Name
 	case change != nil && change.SetReplicaCount != nil:
 		return "the replica count"
 	case update != nil && *update != indexcmd.UpdateSettings{

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"math"
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
@@ -52,8 +53,8 @@ func (t *Transaction) applyAttempt(command *indexcmd.Command) (result indexcmd.C
 	return result, err
 }
 
-// getAttemptPeriods returns the previous and the current period, which are equal in the first.
-func (t *Transaction) getAttemptPeriods() (previous, current uint64) {
+// GetAttemptPeriods returns the previous and the current period, which are equal in the first.
+func (t *Transaction) GetAttemptPeriods() (previous, current uint64) {
 	current = uint64(t.Uptime / rows.AttemptPeriod)
 	return max(current, 1) - 1, current
 }
@@ -63,7 +64,7 @@ func (t *Transaction) rankAmongRetries(attempt *indexcmd.Attempt) error {
 	if attempt.Call == 0 {
 		return nil
 	}
-	previous, current := t.getAttemptPeriods()
+	previous, current := t.GetAttemptPeriods()
 	if current < uint64(t.retryExpiries[attempt.Call%retrySlotCount]) {
 		for period := previous; period <= current; period++ {
 			// A client that reuses the ID of a call signs its next request later.
@@ -99,9 +100,12 @@ func (t *Transaction) findIdenticalRetry(attempt *indexcmd.Attempt) (retryIndex 
 		}
 	}
 	own := rows.SignedChange{SignedAt: attempt.SignedAt, Fingerprint: attempt.Fingerprint}
-	previous, current := t.getAttemptPeriods()
+	previous, current := t.GetAttemptPeriods()
 	for period := previous; period <= current; period++ {
 		for _, scope := range lateness.Scopes {
+			if t.isUnchangedSince(rows.PeriodScope{Period: period, Scope: scope}, attempt.SignedAt) {
+				continue
+			}
 			// With an equal date, this request may have been signed almost a second later.
 			considerRetry(t.ReadSignedChange(period, scope, own), lateness.MinRetryAge+time.Second.Milliseconds())
 			for change := range t.ScanSignedChanges(period, scope, attempt.SignedAt) {
@@ -116,19 +120,27 @@ func (t *Transaction) findIdenticalRetry(attempt *indexcmd.Attempt) (retryIndex 
 	return retryIndex, nil
 }
 
+// isUnchangedSince is true only if the reads of findIdenticalRetry would find nothing. Its scan after the highest
+// date wraps around.
+func (t *Transaction) isUnchangedSince(scope rows.PeriodScope, signedAt uint32) bool {
+	unchangedSince, isPrefetched := t.UnchangedScopes[scope]
+	return isPrefetched && unchangedSince <= signedAt && signedAt < math.MaxUint32
+}
+
 func (t *Transaction) recordSignedChange(attempt *indexcmd.Attempt) {
-	_, period := t.getAttemptPeriods()
+	_, period := t.GetAttemptPeriods()
 	change := rows.SignedChange{
 		SignedAt: attempt.SignedAt, Fingerprint: attempt.Fingerprint, Index: t.batch.index, Time: t.batch.time,
 	}
 	for _, scope := range attempt.Scopes {
 		t.setRow(change.EncodeKey(period, scope), change.Encode())
+		delete(t.UnchangedScopes, rows.PeriodScope{Period: period, Scope: scope})
 	}
 }
 
 // trimAttempts is called in each new generation.
 func (t *Transaction) trimAttempts() {
-	previous, _ := t.getAttemptPeriods()
+	previous, _ := t.GetAttemptPeriods()
 	for _, table := range []rows.Table{rows.TableSignedChange, rows.TableRetry} {
 		t.deleteRange(table.EncodePrefix(), table.EncodeNumber(previous))
 	}

@@ -16,7 +16,8 @@ import (
 //
 // That is legal unless somebody has seen that it did not take effect then. Two kinds of request can see
 // it: a change that has a condition or acts on an existing version, and a listing of the key's versions.
-// Both remove the upload's row in rows.TableBackdatable before they are answered.
+// Both remove the upload's row in rows.TableBackdatable before they are answered. The receivers of events
+// see the order of all changes, so a key that a notification rule matches is never backdated.
 //
 // Example: a copy creates upload 7, and a PUT commits version 8. The copy is backdated. With versioning it
 // becomes the noncurrent version 7. Without, version 8 has replaced it, so its blobs are released.
@@ -68,8 +69,9 @@ func (t *Transaction) forbidBackdatingAfter(target indexcmd.ObjectKey, version m
 	}
 }
 
-// forbidBackdatingInBucket precedes a change of versioning. A later request that wrote or deleted the null
-// version may leave no row, and findSuccessor would then return a version that follows it.
+// forbidBackdatingInBucket precedes a change of versioning or of the default retention.
+// A later request that wrote or deleted the null version may leave no row, and findSuccessor would then return a
+// version that follows it.
 func (t *Transaction) forbidBackdatingInBucket(bucket model.BucketID) {
 	prefix := rows.TableBackdatable.EncodeNumber(uint64(bucket))
 	t.deleteRange(prefix, rows.ComputePrefixEnd(prefix))
@@ -122,7 +124,8 @@ func (t *Transaction) backdateObject(command *indexcmd.PutObject) (result indexc
 		return t.addObject(key, command, edits)
 	}
 	// A command that fails has no effect, so the present state may decide that.
-	put := mutation{key: key, kind: change.KindPut, condition: command.Condition, backdated: &rows.Version{}}
+	put := mutation{key: key, kind: change.KindPut, condition: command.Condition, lock: object.Lock}
+	put.backdated = &rows.Version{Object: *object}
 	return t.changeVersion(&put, func() error { return t.prepareBackdating(key, command, put.backdated) })
 }
 
@@ -133,7 +136,8 @@ func (t *Transaction) prepareBackdating(key keyState, command *indexcmd.PutObjec
 		return err
 	}
 	successor := t.findSuccessor(key, command.Upload)
-	if successor == nil || dependsOnKey(command.Condition, command.Source.Version, successor.IsNullVersion) {
+	if successor == nil || dependsOnKey(command.Condition, command.Source.Version, successor.IsNullVersion) ||
+		key.bucket.HasNotificationRule(key.Key) {
 		return errNotBackdatable
 	}
 	upload, err := t.findActiveUpload(indexcmd.UploadRef{Target: key.ObjectKey, ID: command.Upload})

@@ -34,9 +34,10 @@ func (t *Transaction) removeOvertakingEdits(isSelected func(indexcmd.UploadRef) 
 	return removed
 }
 
-// recordOvertakingEdit precedes the writes of update, which edits the version edited of key.
+// recordOvertakingEdit precedes the writes of update, which edits the version edited of key. An update that
+// checks that version's tags has seen it, and must not pass to another.
 func (t *Transaction) recordOvertakingEdit(key keyState, edited *rows.Version, update *indexcmd.UpdateObject) {
-	if t.Format < model.Format5 || !edited.IsCurrent || !key.replacesNullVersion() {
+	if t.Format < model.Format5 || !edited.IsCurrent || !key.replacesNullVersion() || update.ChecksTags {
 		return
 	}
 	recorded := key.overtakingEdits

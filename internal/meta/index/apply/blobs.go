@@ -36,6 +36,9 @@ func (t *Transaction) checkNewBlob(blob model.BlobRef, placement *indexcmd.Place
 		t.Get(rows.EncodeBlobKey(t.LocateBlob(blob.ID), blob.ID)) != nil) {
 		return model.Errorf(model.CodeInvalidRequest, "blob %s is already in the index", blob.ID)
 	}
+	if t.wasBlobPurged(blob.ID) {
+		return model.Errorf(model.CodeInvalidRequest, "blob %s has left the index", blob.ID)
+	}
 	return t.PlacementMap.CheckAcks(blob.ID, placement.Acks, placement.Epoch)
 }
 
@@ -157,8 +160,38 @@ func (t *Transaction) purgeBlobs() {
 		}
 		t.deleteRow(rows.TablePendingDeletion.EncodeNumber(t.PendingDeletionHead))
 		t.PendingDeletionHead++
-		purgedCount += len(row.Blobs)
+		purgedCount += max(1, len(row.Blobs))
 	}
+}
+
+// wasBlobPurged keeps a lost blob that is still above the floor from returning (I2). It reads no row for a later one.
+func (t *Transaction) wasBlobPurged(id model.BlobID) bool {
+	for generation := id.GetGeneration(); id.GetGeneration() < t.LostBelow && generation <= t.Generation; generation++ {
+		for range t.ScanPrefix(rows.EncodeDeletionKey(generation, t.LocateBlob(id), id)) {
+			return true
+		}
+	}
+	return false
+}
+
+// purgeLostBlobs may leave an empty row.
+func (t *Transaction) purgeLostBlobs(command *indexcmd.PurgeLostBlobs) {
+	key := rows.TablePendingDeletion.EncodeNumber(command.Row)
+	row := rows.DecodeRecord[rows.PendingDeletion](&t.Reader, t.Get(key))
+	if row == nil {
+		return
+	}
+	var kept []model.BlobRef
+	for _, blob := range row.Blobs {
+		if slices.Contains(command.IDs, blob.ID) {
+			t.purgeBlob(blob)
+			t.LostBelow = max(t.LostBelow, blob.ID.GetGeneration()+1)
+		} else {
+			kept = append(kept, blob)
+		}
+	}
+	row.Blobs = kept
+	t.setRecord(key, row)
 }
 
 func (t *Transaction) purgeBlob(blob model.BlobRef) {

@@ -6,12 +6,20 @@ import (
 )
 
 // RecordBulkLoad creates bucket in an empty index, for objectCount objects whose rows were stored outside
-// the log. Each is one unsealed blob that is older than generation. digests is indexed by partition.
+// the log. Each is one blob that is older than generation. digests is indexed by partition. The bucket's usage
+// includes the tags of sealed blobs.
+//
+// The recovery log's checkpoint gets the size indexBytes, so that the next one is due when it would be for an index
+// of that size. It lacks the objects.
 func (t *Transaction) RecordBulkLoad(
-	bucket string, objectCount int, generation model.Generation, digests []model.Digest,
+	bucket string, objectCount int, generation model.Generation, digests []model.Digest, indexBytes int64,
 ) {
 	t.LastID, t.Generation, t.DeletionFloor = uint64(objectCount), generation, generation
 	t.RecordError(t.createBucket(model.Bucket{Name: bucket}))
+	if chain := t.RecoveryChain; chain.Complete.ID != 0 {
+		chain.Complete.SizeBytes = indexBytes
+		t.storeRecoveryChain(chain)
+	}
 	usage := t.openUsage(model.BucketID(t.LastID))
 	for partition, digest := range digests {
 		usage.Objects += digest.Count

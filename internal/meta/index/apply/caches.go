@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -17,13 +16,17 @@ type Caches struct {
 	slotDigests []partitionDigest
 	// changeIndexes is indexed by rows.ChangeHash.GetSlot.
 	changeIndexes []model.LogIndex
-	sessions      map[uint64]*session
+	// hiddenDateBounds has for each slot with a row in rows.TableHiddenDate a date that none in the row exceeds.
+	hiddenDateBounds map[uint64]int64
+	sessions         map[uint64]*session
 	// storedUsage has the rows of rows.TableUsage that were written since the start.
 	storedUsage map[model.BucketID]indexquery.Usage
 	newBlobs    *blobFilter
 	gaps        rows.HistoryGaps
-	// encodedChanges has the changes of the batch that is being applied, for each change.Log.
-	encodedChanges [change.LogCount][]byte
+	// encodedVersion is reused by setVersionRow.
+	encodedVersion []byte
+	// encodedChanges has the changes of the batch that is being applied.
+	encodedChanges []byte
 	// backdatableUploads has every row of rows.TableBackdatable, and may have active uploads that lost theirs.
 	backdatableUploads map[indexcmd.ObjectKey][]model.UploadID
 	// retryExpiries has the period from which no call of a slot has a current row in rows.TableRetry.
@@ -41,6 +44,7 @@ func LoadCaches(reader *rows.Reader, stored *rows.Header, blobFilterBytes int64)
 		gaps:          rows.HistoryGaps{},
 
 		backdatableUploads: map[indexcmd.ObjectKey][]model.UploadID{},
+		hiddenDateBounds:   map[uint64]int64{},
 		retryExpiries:      make([]uint32, retrySlotCount),
 	}
 	for key := range reader.ScanPrefix(rows.TableRetry.EncodePrefix()) {
@@ -58,6 +62,9 @@ func LoadCaches(reader *rows.Reader, stored *rows.Header, blobFilterBytes int64)
 	for key, value := range reader.ScanPrefix(rows.TableChange.EncodePrefix()) {
 		index, _ := reader.DecodeUvarint(value)
 		loaded.changeIndexes[rows.DecodeNumber(key)] = model.LogIndex(index)
+	}
+	for key, value := range reader.ScanPrefix(rows.TableHiddenDate.EncodePrefix()) {
+		loaded.hiddenDateBounds[rows.DecodeNumber(key)] = reader.DecodeHiddenDate(value).GetHighestDate()
 	}
 	return loaded
 }

@@ -9,15 +9,12 @@ import (
 
 // recordChange follows the writes of m. version is the one that m has added, edited or removed.
 func (t *Transaction) recordChange(m *mutation, version *model.Object) {
+	t.recordEvents(m, version)
 	destroyed := m.destroyed
 	if m.backdated != nil && m.backdated.IsNullVersion {
 		destroyed = m.backdated // Its successor has replaced it.
 	}
-	isSelected := [change.LogCount]bool{
-		change.LogSubscribed:   m.key.bucket.HasSubscriber,
-		change.LogDestructions: destroyed != nil && m.key.bucket.Versioning != model.VersioningOff,
-	}
-	if t.Format < model.Format5 || isSelected == [change.LogCount]bool{} {
+	if t.Format < model.Format5 || destroyed == nil || m.key.bucket.Versioning == model.VersioningOff {
 		return
 	}
 	recorded := change.Change{
@@ -35,46 +32,35 @@ func (t *Transaction) recordChange(m *mutation, version *model.Object) {
 	if current != nil {
 		recorded.CurrentVersion = current.Version
 	}
-	if destroyed != nil {
-		recorded.Destroyed = change.DescribeVersion(&destroyed.Object)
-	}
-	for log := range change.LogCount {
-		if isSelected[log] {
-			t.encodedChanges[log] = rows.AppendChange(t.encodedChanges[log], &recorded)
-		}
-	}
+	recorded.Destroyed = change.DescribeVersion(&destroyed.Object)
+	t.encodedChanges = rows.AppendChange(t.encodedChanges, &recorded)
 }
 
-// storeChangeLogs runs at the end of a batch.
-func (t *Transaction) storeChangeLogs() {
-	for log := range change.LogCount {
-		state, encoded := &t.ChangeLogs[log], t.encodedChanges[log]
-		if len(encoded) == 0 {
-			continue
-		}
-		row := rows.ChangeRow{Time: t.batch.time, Uptime: t.Uptime, Offset: state.WrittenBytes}
-		t.setRow(rows.GetChangeTable(log).EncodeNumber(uint64(t.batch.index)), row.Encode(encoded))
-		state.WrittenBytes += uint64(len(encoded))
-		t.encodedChanges[log] = encoded[:0]
+// storeChangeLog runs at the end of a batch.
+func (t *Transaction) storeChangeLog() {
+	if len(t.encodedChanges) == 0 {
+		return
 	}
+	row := rows.ChangeRow{Time: t.batch.time, Uptime: t.Uptime, Offset: t.ChangeLog.WrittenBytes}
+	t.setRow(rows.TableDestructionLog.EncodeNumber(uint64(t.batch.index)), row.Encode(t.encodedChanges))
+	t.ChangeLog.WrittenBytes += uint64(len(t.encodedChanges))
+	t.encodedChanges = t.encodedChanges[:0]
 }
 
 func (t *Transaction) trimChanges(command *indexcmd.TrimChanges) {
-	if command.Log >= change.LogCount || command.LastIndex <= t.ChangeLogs[command.Log].Horizon.Index {
+	if command.LastIndex <= t.ChangeLog.Horizon.Index {
 		return
 	}
-	if last := t.FindChangeRow(command.Log, command.LastIndex-1); last != nil && last.Index == command.LastIndex {
-		table := rows.GetChangeTable(command.Log)
+	if last := t.FindChangeRow(command.LastIndex - 1); last != nil && last.Index == command.LastIndex {
+		const table = rows.TableDestructionLog
 		t.writer.DeleteRange(table.EncodePrefix(), table.EncodeNumber(uint64(last.Index)+1))
-		t.ChangeLogs[command.Log].Horizon = change.Horizon{Index: last.Index, Time: last.Time}
+		t.ChangeLog.Horizon = change.Horizon{Index: last.Index, Time: last.Time}
 	}
 }
 
-// startChangeLogs follows startClusterTime in an index that has had an earlier format.
-func (t *Transaction) startChangeLogs() {
-	for log := range t.ChangeLogs {
-		t.ChangeLogs[log].Horizon = change.Horizon{Index: t.batch.index, Time: t.Time}
-	}
+// startChangeLog follows startClusterTime in an index that has had an earlier format.
+func (t *Transaction) startChangeLog() {
+	t.ChangeLog.Horizon = change.Horizon{Index: t.batch.index, Time: t.Time}
 	deletedAt := t.ReadLastRemovedDeleteTime()
 	for id, bucket := range t.BucketsByID {
 		if bucket.Versioning != model.VersioningOff {

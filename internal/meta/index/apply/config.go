@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"maps"
 
 	"photostore/internal/cluster/indexcmd"
@@ -68,6 +69,9 @@ func (t *Transaction) createBucket(bucket model.Bucket) error {
 	if t.exceedsBucketLimit(&bucket) {
 		return model.Errorf(model.CodeTooManyBuckets, "the cluster has %d buckets, which is the limit", maxBucketCount)
 	}
+	if t.Format < model.Format5 {
+		bucket.Lock, bucket.Quota, bucket.Inventories = model.BucketLock{}, model.Footprint{}, nil
+	}
 	if err := t.validateBucket(&bucket); err != nil {
 		return err
 	}
@@ -97,6 +101,9 @@ func (t *Transaction) exceedsBucketLimit(created *model.Bucket) bool {
 func (t *Transaction) validateBucket(bucket *model.Bucket) error {
 	if bucket.Versioning > model.VersioningSuspended {
 		return model.Errorf(model.CodeInvalidArgument, "versioning state %d is unknown", bucket.Versioning)
+	}
+	if err := cmp.Or(validateBucketLock(bucket), t.validateQuota(bucket.Quota)); err != nil {
+		return err
 	}
 	if len(bucket.Lifecycle) > MaxLifecycleRules {
 		return model.Errorf(model.CodeInvalidArgument, "the bucket has %d lifecycle rules, expected at most %d",
@@ -192,6 +199,9 @@ func (t *Transaction) updateBucket(command *indexcmd.UpdateBucket) error {
 		return err
 	}
 	bucket := *previous
+	if err := t.changePolicy(&bucket, command); err != nil {
+		return err
+	}
 	if command.Versioning != model.VersioningOff {
 		if bucket.Versioning == model.VersioningOff && t.Format >= model.Format4 {
 			bucket.VersionedAt = t.batch.time
@@ -201,8 +211,20 @@ func (t *Transaction) updateBucket(command *indexcmd.UpdateBucket) error {
 	if command.SetLifecycle {
 		bucket.Lifecycle = command.Lifecycle
 	}
+	if command.DocumentKind == model.DocumentNotification && t.Format >= model.Format5 {
+		if err := t.checkNotificationRules(command.Notifications); err != nil {
+			return err
+		}
+		bucket.Notifications = command.Notifications
+	}
 	if t.Format >= model.Format5 {
-		assignIfSet(&bucket.HasSubscriber, command.HasSubscriber)
+		assignIfSet(&bucket.Lock, command.Lock)
+		bucket.Lock.IsEnabled = bucket.Lock.IsEnabled || previous.Lock.IsEnabled
+		assignIfSet(&bucket.Quota.Bytes, command.QuotaBytes)
+		assignIfSet(&bucket.Quota.Objects, command.QuotaObjects)
+	}
+	if err := t.changeInventory(&bucket, command.Inventory); err != nil {
+		return err
 	}
 	if command.DocumentKind != "" {
 		bucket.Documents = map[model.DocumentKind][]byte{}
@@ -221,7 +243,7 @@ func (t *Transaction) updateBucket(command *indexcmd.UpdateBucket) error {
 	if t.Format >= model.Format5 && previous.Versioning == model.VersioningOff && bucket.VersionedAt != 0 {
 		t.recordBucketLoss(bucket.ID, t.ChangeTime) // No delete has left a marker so far.
 	}
-	if bucket.Versioning != previous.Versioning {
+	if bucket.Versioning != previous.Versioning || bucket.Lock != previous.Lock {
 		t.forbidBackdatingInBucket(bucket.ID)
 	}
 	t.storeBucket(&bucket)
@@ -270,6 +292,9 @@ func (t *Transaction) createAccessKey(key model.AccessKey) error {
 			"the cluster has %d access keys, which is the limit", maxAccessKeyCount)
 	}
 	key.CreatedAt = t.batch.time
+	if t.Format < model.Format5 {
+		key.Role, key.Limits = nil, model.RateLimits{}
+	}
 	t.editConfig()
 	t.AccessKeys[key.ID] = &key
 	t.setRecord(rows.TableAccessKey.EncodeName(key.ID), &key)

@@ -29,7 +29,7 @@ func (t *Transaction) upgradeFormat(format model.Format) error {
 	// The first entry has no stamp, and its time is that of one member.
 	if isInitialized := t.batch.clientTime != 0; t.Format < model.Format5 && format >= model.Format5 && isInitialized {
 		t.startClusterTime()
-		t.startChangeLogs()
+		t.startChangeLog()
 	}
 	t.Format = max(t.Format, format)
 	return nil
@@ -80,7 +80,7 @@ func copyWithoutUnfilteredRules(bucket *model.Bucket) (_ *model.Bucket, ruleIDs 
 	for position, element := range elements[:min(len(elements)-1, len(bucket.Lifecycle))] {
 		rule := &edited.Lifecycle[position]
 		hasFilter := strings.Contains(element, "<Filter>") || strings.Contains(element, "<Prefix>")
-		if !hasFilter && rows.ExpiresVersions(*rule) {
+		if !hasFilter && rows.ChangesVersions(*rule) {
 			rule.IsEnabled = false
 			elements[position] = strings.Replace(element, "<Status>Enabled<", "<Status>Disabled<", 1)
 			ruleIDs = append(ruleIDs, rule.ID)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
-	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
 )
@@ -21,6 +20,8 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 		t.advanceClock(command)
 	case command.PurgeBlobs:
 		t.purgeBlobs()
+	case command.PurgeLostBlobs != nil && t.Format >= model.Format5:
+		t.purgeLostBlobs(command.PurgeLostBlobs)
 	case command.DropSession != 0:
 		t.dropSession(command.DropSession)
 	case command.RecoveryLog != nil && t.Format >= model.Format5:
@@ -42,6 +43,10 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 		t.trimChanges(command.TrimChanges)
 	case len(command.QueueBlobs) > 0 && t.Format >= model.Format5:
 		return t.queueBlobs(command.QueueBlobs)
+	case command.TransitionVersion != nil && t.Format >= model.Format5:
+		t.transitionVersion(command.TransitionVersion)
+	case command.SetLifecycleProgress != nil && t.Format >= model.Format5:
+		t.LifecycleProgress = command.SetLifecycleProgress.Shares
 	case command.ExpireVersion != nil:
 		expiry := command.ExpireVersion
 		t.recordDependentChange(expiry.Target)
@@ -116,20 +121,6 @@ func (t *Transaction) startGeneration() {
 	t.trimDeletionLog()
 	t.trimRecentChanges()
 	t.trimAttempts()
-}
-
-func (t *Transaction) recordGenerationEnd() {
-	end := indexquery.GenerationEnd{
-		Generation: t.Generation, Time: t.LimitByClusterTime(t.LeaderTime),
-		PurgedBelow: t.Generation + 1,
-	}
-	if oldest := t.ReadOldestPendingRow(&t.Reader); oldest != nil {
-		end.PurgedBelow = oldest.Generation
-	}
-	t.setRecord(rows.TableGenerationLog.EncodeNumber(uint64(t.Generation)), end)
-	if t.Generation >= DeletionLogGenerations {
-		t.deleteRow(rows.TableGenerationLog.EncodeNumber(uint64(t.Generation - DeletionLogGenerations)))
-	}
 }
 
 // trimDeletionLog drops a grace period's generations at a time, to keep range deletions few.

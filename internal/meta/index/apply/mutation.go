@@ -16,6 +16,8 @@ type mutation struct {
 	condition indexcmd.Condition
 	// added becomes the newest version, and gets its ID and timestamp then. It may be a delete marker.
 	added *model.Object
+	// source is the zero value unless added shares the blobs of an existing version.
+	source blobSource
 	// backdated takes effect just before a version that is committed already. See backdating.go.
 	backdated *rows.Version
 	// edited is a modified copy of an existing version.
@@ -24,6 +26,11 @@ type mutation struct {
 	removed *rows.Version
 	// destroyed is set by changeVersion. It is removed, or the null version that added replaces, or nil.
 	destroyed *rows.Version
+	// lock is what the client has asked for the added or backdated version, whose own Lock is ignored.
+	lock               model.ObjectLock
+	bypassesGovernance bool
+	// endedUpload is the multipart upload that added completes.
+	endedUpload model.Footprint
 
 	isExpiry, setsTags, setsACL bool
 }
@@ -52,6 +59,7 @@ func (t *Transaction) changeVersion(m *mutation, prepare func() error) (result i
 		t.addVersion(m)
 	case m.backdated != nil:
 		version = &m.backdated.Object
+		t.assignLock(m, version)
 		t.insertBackdatedVersion(m.key, m.backdated)
 	case m.edited != nil:
 		version = &m.edited.Object
@@ -63,6 +71,7 @@ func (t *Transaction) changeVersion(m *mutation, prepare func() error) (result i
 		return result, nil
 	}
 	t.recordChange(m, version)
+	t.countDeletion(m)
 	result = describeVersion(version)
 	if m.removed != nil {
 		result.ModifiedAt = 0
@@ -74,7 +83,13 @@ func (t *Transaction) changeVersion(m *mutation, prepare func() error) (result i
 
 // checkMutation writes nothing.
 func (t *Transaction) checkMutation(m *mutation) error {
-	return t.checkWriteCondition(m.condition, m.key)
+	if err := t.checkWriteCondition(m.condition, m.key); err != nil {
+		return err
+	}
+	if err := t.checkLock(m); err != nil {
+		return err
+	}
+	return t.checkQuota(m.key.bucket, m.measureGrowth())
 }
 
 func describeVersion(object *model.Object) indexcmd.CommandResult {

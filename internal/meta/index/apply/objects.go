@@ -26,12 +26,17 @@ func (t *Transaction) addObject(
 	key keyState, command *indexcmd.PutObject, edits *rows.OvertakingEdits,
 ) (indexcmd.CommandResult, error) {
 	object := &command.Object
-	put := mutation{key: key, kind: change.KindPut, condition: command.Condition, added: object}
-	return t.changeVersion(&put, func() error {
+	put := mutation{key: key, kind: change.KindPut, condition: command.Condition, added: object, lock: object.Lock}
+	return t.changeVersion(&put, func() (err error) {
 		if err := t.applySelfCopy(key, command.Source, object); err != nil {
 			return err
 		}
-		if err := t.linkUploadedBlobs(key.ObjectKey, command.Upload, object, command.Placement); err != nil {
+		if command.SharedSource != nil && t.Format >= model.Format5 {
+			err = t.shareSourceBlobs(&put, command.SharedSource)
+		} else {
+			err = t.linkUploadedBlobs(key.ObjectKey, command.Upload, object, command.Placement)
+		}
+		if err != nil {
 			return err
 		}
 		if edits != nil {
@@ -159,6 +164,7 @@ func (t *Transaction) deleteObject(
 		}
 	}
 	deletion := mutation{key: key, kind: change.KindRemoval, removed: row, isExpiry: isExpiry}
+	deletion.bypassesGovernance = command.BypassesGovernance
 	if addsMarker && (row != nil || !isConditional) {
 		deletion.kind, deletion.removed = change.KindMarker, nil
 		deletion.added = &model.Object{Key: key.Key, IsDeleteMarker: true}
@@ -208,6 +214,9 @@ func (t *Transaction) updateObject(command *indexcmd.UpdateObject) (result index
 	update := mutation{
 		key: key, kind: change.KindUpdate, edited: &edited, setsTags: command.SetTags, setsACL: command.IsPublic != nil,
 	}
+	if err := t.editLock(&update, command); err != nil {
+		return result, err
+	}
 	return t.changeVersion(&update, func() error {
 		if edited.IsCurrent && t.Format >= model.Format4 {
 			t.batch.replacedIndexes[key.ObjectKey], edited.WrittenIndex = key.writtenIndex, t.batch.index
@@ -233,9 +242,6 @@ func (t *Transaction) rewriteObject(command *indexcmd.RewriteObject) (result ind
 	object := key.current.Object
 	object.Origin = model.VersionOrigin{}
 	t.replaceAttributes(&object, command.Attributes, key.current)
-	if t.Format >= model.Format5 {
-		object.RecordRemovedHeaders(key.current.Attributes, key.current.GetWriteTime())
-	}
 	rewrite := mutation{key: key, kind: change.KindRewrite, condition: command.Condition, added: &object}
 	return t.changeVersion(&rewrite, func() error {
 		if key.bucket.Versioning == model.VersioningEnabled || !key.current.IsNullVersion {
@@ -247,10 +253,14 @@ func (t *Transaction) rewriteObject(command *indexcmd.RewriteObject) (result ind
 		if err := t.checkRestoredBlobs(key.current.Blobs); err != nil {
 			return err
 		}
-		// The blobs pass to the new version, so the replaced one releases none.
-		replaced := *key.current
-		replaced.Blobs = nil
-		rewrite.key.current, rewrite.destroyed = &replaced, &replaced
+		if t.Format >= model.Format5 {
+			rewrite.source = inheritLabel(&object, &key.current.Object, true)
+		} else {
+			// The blobs pass to the new version, so the replaced one releases none.
+			replaced := *key.current
+			replaced.Blobs = nil
+			rewrite.key.current, rewrite.destroyed = &replaced, &replaced
+		}
 		t.recordDependentChange(key.ObjectKey)
 		return nil
 	})

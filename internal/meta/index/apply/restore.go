@@ -48,6 +48,7 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 		t.storeMap(t.PlacementMap.RevokeAllConfirmations(t.Format))
 	}
 	t.discardRecoveryLog()
+	t.recordRestoreLoss(now)
 	// The floor passes every blob of the backup, which IsFromBackup relies on.
 	for range model.GenerationsPerGrace + 1 {
 		t.startGeneration()

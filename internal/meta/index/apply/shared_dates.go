@@ -17,7 +17,20 @@ func (t *Transaction) isDateShared(key keyState, object *model.Object) bool {
 	case key.current != nil && hasSameDate(&key.current.Object, object):
 		return true
 	}
-	return date <= t.MaxHiddenDate && t.ReadHiddenDate(key.hashName()).MatchesKey(key.hashName(), date)
+	if date > t.MaxHiddenDate {
+		return false
+	}
+	hash := key.hashName()
+	return t.readHiddenDateFrom(hash, date).MatchesKey(hash, date)
+}
+
+// readHiddenDateFrom is ReadHiddenDate, but returns the zero value for a row without a date from minDate on. One
+// delete of a new object raises MaxHiddenDate, and each write of that second would otherwise search every level.
+func (t *Transaction) readHiddenDateFrom(hash rows.ChangeHash, minDate int64) rows.HiddenDate {
+	if t.hiddenDateBounds[hash.GetSlot()] < minDate {
+		return rows.HiddenDate{}
+	}
+	return t.ReadHiddenDate(hash)
 }
 
 // findLaterHiddenDate returns model.Object.HiddenDate for an object that is about to become the current one of key.
@@ -27,7 +40,8 @@ func (t *Transaction) findLaterHiddenDate(key keyState, object *model.Object) in
 		hiddenDate = t.getHighestDate(&key.current.Object) // It is later only if it precedes a model.ClockReset.
 	}
 	if t.Format >= model.Format4 && date < t.MaxHiddenDate {
-		hiddenDate = max(hiddenDate, t.ReadHiddenDate(key.hashName()).GetDate(key.hashName()))
+		hash := key.hashName()
+		hiddenDate = max(hiddenDate, t.readHiddenDateFrom(hash, date).GetDate(hash))
 	}
 	if hiddenDate > date {
 		return hiddenDate
@@ -78,8 +92,10 @@ func (t *Transaction) recordHiddenDate(key keyState) {
 	if date < minDate {
 		return
 	}
-	if row := t.ReadHiddenDate(key.hashName()); row.GetDate(key.hashName()) < date {
-		t.setRow(rows.EncodeHiddenDateKey(key.hashName()), row.EncodeWithKey(key.hashName(), date, minDate))
+	hash := key.hashName()
+	if row := t.ReadHiddenDate(hash); row.GetDate(hash) < date {
+		t.setRow(rows.EncodeHiddenDateKey(hash), row.EncodeWithKey(hash, date, minDate))
 		t.MaxHiddenDate = max(t.MaxHiddenDate, date)
+		t.hiddenDateBounds[hash.GetSlot()] = max(date, row.GetHighestDate())
 	}
 }

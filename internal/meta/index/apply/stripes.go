@@ -140,7 +140,8 @@ func (t *Transaction) storeDamagedStripe(row *rows.Stripe) {
 	if row.DamagedIn == nil {
 		row.DamagedIn = new(t.Generation)
 		t.Coding.DamagedStripes++
-		t.setRow(rows.TableDamagedStripe.EncodeOwnedBlobKey(uint64(t.Generation), row.Stripe.ID), nil)
+		t.setRecord(rows.TableDamagedStripe.EncodeOwnedBlobKey(uint64(t.Generation), row.Stripe.ID),
+			rows.StripeDamage{Uptime: t.Uptime})
 		for member := range row.LiveMembers() {
 			t.enqueueBlob(member, indexquery.ReasonRewrite)
 		}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"photostore/internal/base/codec"
+	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -22,8 +23,6 @@ type Writer interface {
 	DeleteRow(key []byte)
 	// DeleteRange removes the rows from lower to before upper, which lie in one table.
 	DeleteRange(lower, upper []byte)
-	// RecordCreatedKey accompanies each SetRow that gives an object key a row in rows.TableCurrent.
-	RecordCreatedKey(rowKey []byte)
 }
 
 // Statistics counts commands for the metrics.
@@ -31,6 +30,8 @@ type Statistics struct {
 	CommandCount int
 	// Rejections has the error code of each command that failed.
 	Rejections []model.Code
+	// Deletions counts the versions that have left each bucket, by its name.
+	Deletions map[string]*DeletionCounts
 }
 
 // Transaction collects the effects of one Apply. Its reads see its own writes.
@@ -49,11 +50,15 @@ type Transaction struct {
 	// CurrentRows and AbsentBlobs hold the prefetched rows. Writes keep them up to date.
 	CurrentRows map[indexcmd.ObjectKey]*rows.Version
 	AbsentBlobs map[model.BlobID]bool
+	// UnchangedScopes is prefetched too. It has for some scopes a date from which on they have no row.
+	UnchangedScopes map[rows.PeriodScope]uint32
 	// changedDigests may name a partition more than once.
 	changedDigests []model.PartitionID
 	openedUsage    map[model.BucketID]*indexquery.Usage
 	// changedBuckets is nil until the transaction has its own copy of rows.ConfigRecords.
 	changedBuckets map[string]struct{}
+	// ownsEventQueues means that the transaction has its own copy of them.
+	ownsEventQueues bool
 
 	batch batchScope
 }
@@ -61,10 +66,13 @@ type Transaction struct {
 // batchScope describes the batch that is being applied, and the effects that its end stores.
 type batchScope struct {
 	index model.LogIndex
-	// position is that of the command that is being applied.
+	// command is the one that is being applied, at position.
+	command  *indexcmd.Command
 	position int
 	// knownIndex and deadlineIndex belong to the command that is being applied. See indexcmd.Batch.
 	knownIndex, deadlineIndex model.LogIndex
+	// ignoresQuota is that of the command that is being applied.
+	ignoresQuota bool
 	// clientTime is Batch.Time, and time the timestamp of the batch's records.
 	clientTime, time int64
 	// replacedIndexes has keyState.WrittenIndex for each key whose current version the batch has changed.
@@ -73,6 +81,9 @@ type batchScope struct {
 	// work is what the commands so far have spent of MaxWorkPerBatch.
 	work          int
 	releasedBlobs []model.BlobRef
+	// events is keyed by change.Queue.ID. eventCount is the next change.Event.Position.
+	events     map[uint64][]change.Event
+	eventCount int
 }
 
 // Begin starts the transaction that leads from previous to position. source must show the writes that
@@ -91,14 +102,6 @@ func Begin(
 	}
 	t.Position = position
 	return t
-}
-
-// UsePrefetchedRows saves reads, and changes no result. It precedes the first command. CurrentRows has the
-// row of rows.TableCurrent, or nil, for some keys. AbsentBlobs is true for some blobs that are not in the index.
-func (t *Transaction) UsePrefetchedRows(
-	currentRows map[indexcmd.ObjectKey]*rows.Version, absentBlobs map[model.BlobID]bool,
-) {
-	t.CurrentRows, t.AbsentBlobs = currentRows, absentBlobs
 }
 
 // Finish writes the rows that many commands share, closes the source and returns the new state. After an
@@ -202,7 +205,7 @@ func (t *Transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch)
 	t.batch.work = 0
 	results := make([]indexcmd.CommandResult, len(batch.Commands))
 	for i := range batch.Commands {
-		t.batch.position, t.batch.knownIndex = i, batch.KnownIndex
+		t.batch.command, t.batch.position, t.batch.knownIndex = &batch.Commands[i], i, batch.KnownIndex
 		if ownIndex, isDelayed := batch.DelayedKnownIndexes[i]; isDelayed && t.Format >= model.Format2 {
 			t.batch.knownIndex = ownIndex
 		}
@@ -210,6 +213,7 @@ func (t *Transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch)
 		if deadlineIndex, isRaised := batch.DeadlineIndexes[i]; isRaised {
 			t.batch.deadlineIndex = deadlineIndex
 		}
+		t.batch.ignoresQuota = batch.Commands[i].IgnoresQuota
 		result, err := t.applyAttempt(&batch.Commands[i])
 		if err != nil {
 			result = indexcmd.CommandResult{Error: model.ClassifyError(err)}
@@ -218,7 +222,8 @@ func (t *Transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch)
 		results[i] = result
 	}
 	t.storeChanges()
-	t.storeChangeLogs()
+	t.storeChangeLog()
+	t.storeEvents()
 	t.storePendingDeletions()
 	t.Statistics.CommandCount += len(results)
 	batchResult := indexcmd.BatchResult{Results: results}
@@ -272,6 +277,8 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		err = t.deleteBucket(*command.DeleteBucket)
 	case command.CreateAccessKey != nil:
 		err = t.createAccessKey(*command.CreateAccessKey)
+	case command.UpdateAccessKey != nil && t.Format >= model.Format5:
+		err = t.updateAccessKey(command.UpdateAccessKey)
 	case command.RevokeAccessKey != nil:
 		err = t.revokeAccessKey(*command.RevokeAccessKey)
 	case command.UpdateSettings != nil:
@@ -280,6 +287,10 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		err = t.changeMap(command.MapChange)
 	case command.UpdateMirror != nil && t.Format >= model.Format3:
 		return t.updateMirror(command.UpdateMirror)
+	case command.UpdateDestination != nil && t.Format >= model.Format5:
+		err = t.updateDestination(command.UpdateDestination)
+	case command.AcknowledgeEvents != nil && t.Format >= model.Format5:
+		t.acknowledgeEvents(command.AcknowledgeEvents)
 	case command.SetClock != nil && t.Format >= model.Format5:
 		return t.setClock(command.SetClock)
 	case command.UpdateGateways != nil && t.Format >= model.Format3:
@@ -290,6 +301,8 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		t.abandonLogNodes(command.AbandonLogNodes)
 	case command.AddStripe != nil && t.Format >= model.Format5:
 		err = t.addStripe(command.AddStripe)
+	case command.RecordInventory != nil && t.Format >= model.Format5:
+		t.recordInventory(command.RecordInventory)
 	case command.Maintenance != nil:
 		err = t.applyMaintenance(command.Maintenance)
 	case command.UpgradeFormat != 0:

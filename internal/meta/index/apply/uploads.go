@@ -27,7 +27,8 @@ func (t *Transaction) createUpload(command *indexcmd.CreateUpload) (result index
 	if !command.Upload.IsInternal && t.Format >= model.Format4 {
 		findBucket = t.openBucket // The bucket may have replaced the one that a delayed request was sent to.
 	}
-	if _, err := findBucket(command.Bucket); err != nil {
+	bucket, err := findBucket(command.Bucket)
+	if err != nil {
 		return result, err
 	}
 	if err := validateKey(command.Upload.Key); err != nil {
@@ -36,9 +37,23 @@ func (t *Transaction) createUpload(command *indexcmd.CreateUpload) (result index
 	if err := t.checkIndexSpace(); err != nil {
 		return result, err
 	}
-	upload := command.Upload
+	row := &rows.Upload{Bucket: command.Bucket, Upload: command.Upload}
+	upload := &row.Upload
+	if upload.Lock != (model.ObjectLock{}) {
+		if err := bucket.RequireLock(); err != nil {
+			return result, err
+		}
+	}
+	var growth model.Footprint
+	if t.Format >= model.Format5 && !upload.IsInternal {
+		growth.Objects = 1
+	}
+	if err := t.checkQuota(bucket, growth); err != nil {
+		return result, err
+	}
 	upload.ID, upload.CreatedAt, upload.Completed = model.UploadID(t.assignID()), t.batch.time, nil
-	row := &rows.Upload{Bucket: command.Bucket, Upload: upload}
+	upload.Lock.Retention = t.startRetention(upload.Lock.Retention)
+	t.growUpload(row, growth)
 	t.storeUpload(row)
 	if !upload.IsInternal {
 		t.recordUploadChange(uploadScope{bucket: command.Bucket})
@@ -57,12 +72,17 @@ func (t *Transaction) stageBlob(command *indexcmd.StageBlob) error {
 		if err := upload.CheckCapacity(); err != nil {
 			return err
 		}
+		growth, err := t.checkUploadGrowth(upload, rows.MeasureStagedBlob(command.Blob))
+		if err != nil {
+			return err
+		}
 		blobs := []model.BlobRef{command.Blob}
 		if err := t.linkBlobs(command.Upload.ID, blobs, nil, int64(command.Blob.Size), command.Placement); err != nil {
 			return err
 		}
 		t.setRow(rows.EncodeStagedKey(command.Upload.ID, command.Blob.ID), rows.AppendBlobContent(nil, command.Blob))
 		upload.BlobCount++
+		t.growUpload(upload, growth)
 	}
 	t.storeUpload(upload)
 	return nil
@@ -88,14 +108,20 @@ func (t *Transaction) putPart(command *indexcmd.PutPart) (result indexcmd.Comman
 	if err := upload.CheckCapacity(); err != nil {
 		return result, err
 	}
+	key := rows.EncodePartKey(command.Upload.ID, part.Number)
+	replaced := rows.DecodeRecord[model.Part](&t.Reader, t.Get(key))
+	growth, err := t.checkUploadGrowth(upload, measurePartGrowth(command, replaced))
+	if err != nil {
+		return result, err
+	}
 	if err := t.linkBlobs(command.Upload.ID, part.Blobs, part.Seals, part.Size, command.Placement); err != nil {
 		return result, err
 	}
 	if command.Placement != nil {
 		upload.BlobCount++
 	}
-	key := rows.EncodePartKey(command.Upload.ID, part.Number)
-	if replaced := rows.DecodeRecord[model.Part](&t.Reader, t.Get(key)); replaced != nil {
+	t.growUpload(upload, growth)
+	if replaced != nil {
 		t.scheduleBlobDeletion(replaced.Blobs...)
 		upload.BlobCount -= len(replaced.Blobs)
 	}
@@ -134,6 +160,7 @@ func (t *Transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 		return result, err
 	}
 	completion := mutation{key: key, kind: change.KindCompletion, condition: command.Condition, added: &object}
+	completion.lock, completion.endedUpload = upload.Upload.Lock, upload.Upload.GetFootprint()
 	result, err = t.changeVersion(&completion, func() error { return t.linkParts(key, command, upload, &object) })
 	if err != nil {
 		return result, err
@@ -244,6 +271,7 @@ func (t *Transaction) removeUpload(upload *rows.Upload) {
 		t.scheduleBlobDeletion(t.DecodeBlob(key, value))
 		t.deleteRow(key)
 	}
+	t.growUpload(upload, model.Footprint{}.Subtract(upload.Upload.GetFootprint()))
 	t.deleteRow(upload.EncodeKey())
 	if upload.Upload.IsInternal {
 		t.endBackdating(upload.GetRef())

@@ -73,8 +73,53 @@ func (t *Transaction) countUsage() {
 // hasVersions reports whether a bucket has objects, versions or delete markers.
 func (t *Transaction) hasVersions(bucket model.BucketID) bool {
 	if t.IsUsageComplete {
-		return *t.openUsage(bucket) != indexquery.Usage{}
+		usage := t.openUsage(bucket)
+		return usage.Objects+usage.NoncurrentVersions+usage.DeleteMarkers != 0
 	}
 	return t.HasPrefix(rows.TableCurrent.EncodeNumber(uint64(bucket))) ||
 		t.HasPrefix(rows.TableHistory.EncodeNumber(uint64(bucket)))
+}
+
+// DeletionCause says how a version has been destroyed or hidden.
+type DeletionCause int
+
+// The causes.
+const (
+	// CauseRemoval is a delete that destroys a version, and CauseMarker one that hides it behind a delete marker.
+	CauseRemoval DeletionCause = iota
+	CauseMarker
+	// CauseOverwrite is a write that destroys the null version.
+	CauseOverwrite
+	// CauseExpiry is a lifecycle rule that destroys or hides a version.
+	CauseExpiry
+	causeCount
+)
+
+// DeletionCounts has a count of versions for each DeletionCause.
+type DeletionCounts [causeCount]int64
+
+// countDeletion follows the writes of m, and changes only the statistics.
+func (t *Transaction) countDeletion(m *mutation) {
+	isDestruction := m.destroyed != nil && !m.destroyed.IsDeleteMarker
+	isMarker := m.added != nil && m.added.IsDeleteMarker
+	cause := CauseRemoval
+	switch {
+	case !isDestruction && (!isMarker || m.key.current == nil):
+		return
+	case m.isExpiry:
+		cause = CauseExpiry
+	case !isDestruction:
+		cause = CauseMarker
+	case m.added != nil && !isMarker:
+		cause = CauseOverwrite
+	}
+	counts := t.Statistics.Deletions[m.key.bucket.Name]
+	if counts == nil {
+		if t.Statistics.Deletions == nil {
+			t.Statistics.Deletions = map[string]*DeletionCounts{}
+		}
+		counts = new(DeletionCounts)
+		t.Statistics.Deletions[m.key.bucket.Name] = counts
+	}
+	counts[cause]++
 }

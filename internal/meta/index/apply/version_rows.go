@@ -18,13 +18,15 @@ func (t *Transaction) addVersion(m *mutation) {
 	object.HiddenDate = t.findLaterHiddenDate(key, object)
 	object.History = object.History.CopyForSharedBlobs()
 	object.IsNullVersion = key.bucket.Versioning != model.VersioningEnabled
+	t.assignLock(m, object)
 	t.recordOrigin(key, object)
 	object.Origin.TimeOffset = object.ModifiedAt - t.batch.time
+	t.acquireBlobs(key.ObjectKey, object, m.source)
 	if replaced != key.current {
 		t.chargeVersion(replaced)
 	}
 	if replaced != nil {
-		t.releaseVersionBlobs(replaced.Blobs)
+		t.releaseVersionBlobs(&replaced.Object)
 		t.recordSealedTagRelease(key, replaced)
 		if !replaced.IsCurrent {
 			t.recordNullVersionRemoval(key, replaced)
@@ -65,6 +67,7 @@ func (t *Transaction) insertBackdatedVersion(key keyState, row *rows.Version) {
 		row.SharesDate = true // It has the time of its successor.
 		t.markSharedDate(key.ObjectKey, row.Version, &row.Object)
 	}
+	t.acquireBlobs(key.ObjectKey, &row.Object, blobSource{})
 	t.insertHistoryRow(key.ObjectKey, row)
 	// An expiry that was planned without this version could remove the delete marker above it.
 	t.recordKeyChange(key.ObjectKey)
@@ -72,7 +75,7 @@ func (t *Transaction) insertBackdatedVersion(key keyState, row *rows.Version) {
 
 // removeVersion removes one version for good. If it was the newest, the next one takes over.
 func (t *Transaction) removeVersion(key keyState, row *rows.Version) {
-	t.releaseVersionBlobs(row.Blobs)
+	t.releaseVersionBlobs(&row.Object)
 	t.recordSealedTagRelease(key, row)
 	if !row.IsCurrent {
 		t.recordNullVersionRemoval(key, row)
@@ -126,19 +129,21 @@ func (t *Transaction) replaceCurrentRow(key keyState, row *rows.Version) {
 	if row != nil {
 		t.adjustUsage(rowKey, &row.Object, 1)
 		row.IsCurrent = true
-		t.setRow(rowKey, row.Encode())
-		if key.current == nil {
-			t.writer.RecordCreatedKey(rowKey)
-		}
+		t.setVersionRow(rowKey, row)
 	} else if key.current != nil {
 		t.recordHiddenDate(key)
 		t.deleteRow(rowKey)
 	}
 }
 
+func (t *Transaction) setVersionRow(rowKey []byte, row *rows.Version) {
+	t.encodedVersion = row.AppendValue(t.encodedVersion[:0])
+	t.setRow(rowKey, t.encodedVersion)
+}
+
 func (t *Transaction) insertHistoryRow(target indexcmd.ObjectKey, row *rows.Version) {
 	rowKey := rows.EncodeHistoryKey(target, row.Version)
-	t.setRow(rowKey, row.Encode())
+	t.setVersionRow(rowKey, row)
 	t.adjustUsage(rowKey, &row.Object, 1)
 	t.HistoryGaps.RecordInsertion(target, row.Version)
 	if row.IsNullVersion {

@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -72,12 +71,8 @@ func (t *Transaction) linkVersion(command *indexcmd.LinkVersion) (result indexcm
 	if (command.KeepsKeyPrivate && isKeyPrivate) || key.bucket.CheckNewACL(object.Attributes.IsPublic) != nil {
 		object.Attributes.IsPublic = false
 	}
-	return t.changeVersion(&mutation{key: key, kind: change.KindLink, added: &object}, func() error {
-		if len(object.Blobs) > 0 {
-			t.shareBlobs(object.Blobs[0].ID)
-		}
-		return nil
-	})
+	link := mutation{key: key, kind: change.KindLink, added: &object, source: blobSource{Object: &source.Object}}
+	return t.changeVersion(&link, func() error { return nil })
 }
 
 // recordOrigin completes the Origin of object, which becomes the newest version of key.
@@ -152,7 +147,8 @@ func (t *Transaction) replaceBlobs(command *indexcmd.ReplaceBlobs) (result index
 		if err := t.linkUploadedBlobs(key.ObjectKey, command.Upload, &replaced.Object, command.Placement); err != nil {
 			return err
 		}
-		t.releaseVersionBlobs(row.Blobs)
+		t.releaseVersionBlobs(&row.Object)
+		t.acquireBlobs(key.ObjectKey, &replaced.Object, blobSource{})
 		t.recordSealedTagRelease(key, row)
 		return nil
 	})
@@ -181,32 +177,5 @@ func (t *Transaction) recordSealedTagRelease(key keyState, row *rows.Version) {
 		maps.Copy(times, t.SealedTagReleaseTimes)
 		times[hash] = max(times[hash], t.LeaderTime, t.batch.time)
 		t.SealedTagReleaseTimes = times
-	}
-}
-
-// Versions share whole lists of blobs, so the first blob identifies the list. Most indexes have no
-// shared list, and then a release reads nothing.
-
-func (t *Transaction) shareBlobs(first model.BlobID) {
-	count := t.CountFurtherVersions(&t.Reader, first)
-	if count == 0 {
-		t.SharedListCount++
-	}
-	t.setRow(rows.EncodeSharedBlobsKey(first), binary.AppendUvarint(nil, count+1))
-}
-
-// releaseVersionBlobs schedules the deletion of a version's blobs, unless another version has them too.
-func (t *Transaction) releaseVersionBlobs(blobs []model.BlobRef) {
-	if len(blobs) == 0 {
-		return
-	}
-	switch count := t.CountFurtherVersions(&t.Reader, blobs[0].ID); count {
-	case 0:
-		t.scheduleBlobDeletion(blobs...)
-	case 1:
-		t.SharedListCount--
-		t.deleteRow(rows.EncodeSharedBlobsKey(blobs[0].ID))
-	default:
-		t.setRow(rows.EncodeSharedBlobsKey(blobs[0].ID), binary.AppendUvarint(nil, count-1))
 	}
 }

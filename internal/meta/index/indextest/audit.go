@@ -25,7 +25,7 @@ func Audit(index interface{ ReadView(func(*query.View)) error }) error {
 		if v.Cluster == 0 {
 			return
 		}
-		a := &auditor{View: v, references: map[model.BlobID]model.BlobRef{}, versionCounts: map[model.BlobID]uint64{}}
+		a := &auditor{View: v, references: map[model.BlobID]model.BlobRef{}, lists: map[model.BlobID]*auditedList{}}
 		a.auditVersions()
 		a.auditSharedBlobs()
 		a.auditUsage()
@@ -44,9 +44,9 @@ type auditor struct {
 	*query.View
 	// references has every blob that a version, an upload or the queue of pending deletions names.
 	references map[model.BlobID]model.BlobRef
-	// versionCounts counts the versions by their first blob.
-	versionCounts map[model.BlobID]uint64
-	findings      []error
+	// lists has the lists of the versions, by their first blob.
+	lists    map[model.BlobID]*auditedList
+	findings []error
 }
 
 func (a *auditor) check(holds bool, format string, arguments ...any) {
@@ -61,29 +61,6 @@ func (a *auditor) addReferences(blobs ...model.BlobRef) {
 		a.check(!isShared, "blob %s is named twice", blob.ID)
 		a.references[blob.ID] = blob
 	}
-}
-
-func (a *auditor) addVersionReferences(blobs []model.BlobRef) {
-	if len(blobs) == 0 {
-		return
-	}
-	a.versionCounts[blobs[0].ID]++
-	if a.versionCounts[blobs[0].ID] == 1 {
-		a.addReferences(blobs...)
-	}
-}
-
-func (a *auditor) auditSharedBlobs() {
-	sharedCount := 0
-	for first, count := range a.versionCounts {
-		stored := 1 + a.CountFurtherVersions(&a.Reader, first)
-		a.check(count == stored, "%d versions begin with blob %s, but %d are counted", count, first, stored)
-		if count > 1 {
-			sharedCount++
-		}
-	}
-	a.check(sharedCount == a.countRows(rows.TableSharedBlobs) && int64(sharedCount) == a.SharedListCount,
-		"%d lists of blobs are shared, which differs from their rows or the header", sharedCount)
 }
 
 func (a *auditor) countRows(source rows.Table) (rowCount int) {
@@ -121,7 +98,7 @@ func (a *auditor) auditVersions() {
 					"the null version of key %q cannot be found", row.Key)
 				oldNullCount++
 			}
-			a.addVersionReferences(row.Blobs)
+			a.addVersionReferences(id, &row.Object)
 			newer, hasNull = row, hasNull || row.IsNullVersion
 			rowCount++
 		}
@@ -139,6 +116,13 @@ func (a *auditor) auditUsage() {
 			usage := expected[bucket]
 			rows.AddToUsage(&usage, rows.Table(key[0]), new(a.DecodeSummary("", value)), 1)
 			expected[bucket] = usage
+		}
+	}
+	for _, row := range rows.LoadRecords[rows.Upload](&a.Reader, rows.TableUpload) {
+		if row.Upload.IsCounted {
+			usage := expected[row.Bucket]
+			usage.Uploads, usage.UploadBytes = usage.Uploads+1, usage.UploadBytes+a.MeasureUpload(row.Upload.ID)
+			expected[row.Bucket] = usage
 		}
 	}
 	for bucket, usage := range expected {
@@ -205,7 +189,7 @@ func (a *auditor) auditBlobs() {
 		_, isNamed := a.references[id]
 		isCoded := !id.IsFragment() && a.FindStripe(id) != nil
 		isIndexedFragment := id.IsFragment() && a.FindStripe(id) != nil
-		a.check(!isNamed && !isIndexedFragment && (isCoded || id.GetGeneration() < a.GetFloor()),
+		a.check(!isNamed && !isIndexedFragment && (isCoded || id.GetGeneration() < max(a.GetFloor(), a.LostBelow)),
 			"blob %s is in the deletion log, but is in use or above the floor", id)
 	}
 	for partition := range model.PartitionID(a.MapHeader.PartitionCount) {

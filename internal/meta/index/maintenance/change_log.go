@@ -3,39 +3,35 @@ package maintenance
 import (
 	"time"
 
-	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/meta/index/query"
 	"photostore/internal/meta/index/rows"
 )
 
 const (
-	// maxChangeLogBytes holds about four million changes in each change.Log.
+	// maxChangeLogBytes holds about four million changes.
 	maxChangeLogBytes = 256 << 20
 	// A log that exceeds a limit is cut by 1/trimDivisor of it, which keeps the range deletions few.
 	trimDivisor = 8
 )
 
-// planChangeLogs bounds the age and the size of each change.Log. Ages are measured by the uptime, which no clock steps.
-func (p *Planner) planChangeLogs(v *query.View) (steps []*indexcmd.Maintenance) {
+// planChangeLog bounds the age and the size of the change log. Ages are measured by the uptime, which no clock steps.
+func (p *Planner) planChangeLog(v *query.View) (steps []*indexcmd.Maintenance) {
 	// A pass of erasure counts for what was deleted before the previous pass. A record that is dropped within less than
 	// one interval therefore does not delay the erasure of its key.
-	maxAge := p.ErasureInterval * 3 / 4
-	for log, maxAge := range [change.LogCount]time.Duration{min(maxAge, v.Settings.GCGrace), maxAge} {
-		if trim := planTrim(v, change.Log(log), maxAge, maxChangeLogBytes); trim != nil {
-			steps = append(steps, &indexcmd.Maintenance{TrimChanges: trim})
-		}
+	if trim := planTrim(v, p.ErasureInterval*3/4, maxChangeLogBytes); trim != nil {
+		steps = append(steps, &indexcmd.Maintenance{TrimChanges: trim})
 	}
 	return steps
 }
 
-// planTrim returns nil if log is within maxAge and maxBytes.
-func planTrim(v *query.View, log change.Log, maxAge time.Duration, maxBytes uint64) *indexcmd.TrimChanges {
-	state := v.ChangeLogs[log]
+// planTrim returns nil if the log is within maxAge and maxBytes.
+func planTrim(v *query.View, maxAge time.Duration, maxBytes uint64) *indexcmd.TrimChanges {
+	state := v.ChangeLog
 	exceedsLimits := func(row *rows.ChangeRow) bool {
 		return row != nil && (v.Uptime-row.Uptime > maxAge || state.WrittenBytes-row.Offset > maxBytes)
 	}
-	oldest := v.FindChangeRow(log, state.Horizon.Index)
+	oldest := v.FindChangeRow(state.Horizon.Index)
 	if !exceedsLimits(oldest) {
 		return nil
 	}
@@ -44,11 +40,11 @@ func planTrim(v *query.View, log change.Log, maxAge time.Duration, maxBytes uint
 	lastDropped := oldest.Index
 	for end := v.Position.Index; lastDropped < end; {
 		middle := lastDropped + (end-lastDropped)/2
-		if row := v.FindChangeRow(log, middle); exceedsLimits(row) {
+		if row := v.FindChangeRow(middle); exceedsLimits(row) {
 			lastDropped = row.Index
 		} else {
 			end = middle
 		}
 	}
-	return &indexcmd.TrimChanges{Log: log, LastIndex: lastDropped}
+	return &indexcmd.TrimChanges{LastIndex: lastDropped}
 }

@@ -1,14 +1,11 @@
 package maintenance
 
 import (
-	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
-	"photostore/internal/meta/index/query"
 	"photostore/internal/meta/index/rows"
 )
 
@@ -28,6 +25,8 @@ func isVersionSelected(
 	switch {
 	case !rule.MatchesObject(object):
 		return false
+	case context.newerCount > 0 && header.GetRetentionClock().IsLocked(object.Lock):
+		return false // The index would refuse the expiry, and the scan would then skip the key's older versions.
 	case context.newerCount > 0:
 		// A delete marker takes the place of no retained object.
 		retainedCount := context.newerNoncurrentCount
@@ -71,10 +70,58 @@ func findExpiredAttributes(rules []model.LifecycleRule, object *model.Object, he
 	return 0
 }
 
-// findRulePrefix returns the longest prefix of all keys that the bucket's rules can expire.
+// selectClass returns the highest class to which a rule has to move object now, or the class that it has.
+func selectClass(
+	rules []model.LifecycleRule, object *model.Object, context versionContext, header *rows.Header,
+) model.StorageClass {
+	class := object.StorageClass
+	for i := range rules {
+		rule := &rules[i]
+		for _, transition := range rule.Transitions {
+			hasSize := object.Size >= model.MinTransitionSize || rule.SizeGreaterThan != nil || rule.SizeLessThan != nil
+			if transition.Class > class && hasSize && !object.IsDeleteMarker && rule.MatchesObject(object) &&
+				isTransitionDue(transition, object, context, header) {
+				class = transition.Class
+			}
+		}
+	}
+	return class
+}
+
+func isTransitionDue(
+	transition model.Transition, object *model.Object, context versionContext, header *rows.Header,
+) bool {
+	start := object.ModifiedAt
+	if transition.IsNoncurrent {
+		start = context.successorTime
+	}
+	return transition.IsNoncurrent == (context.newerCount > 0) && header.WallTime >= transition.Date &&
+		context.newerNoncurrentCount >= transition.NewerNoncurrentVersions &&
+		(transition.Days == 0 || header.HasAge(start, transition.Days))
+}
+
+// planEdits returns the steps for a version that does not expire.
+func planEdits(
+	bucket *model.Bucket, object *model.Object, context versionContext, knownIndex model.LogIndex, header *rows.Header,
+) (steps []*indexcmd.Maintenance) {
+	target := indexcmd.ObjectKey{Bucket: bucket.ID, Key: object.Key}
+	if until := findExpiredAttributes(bucket.Lifecycle, object, header); until != 0 {
+		expiry := &indexcmd.ExpireAttributes{Target: target, Version: object.Version, ReplacedUntil: until}
+		steps = append(steps, &indexcmd.Maintenance{ExpireAttributes: expiry})
+	}
+	class := selectClass(bucket.Lifecycle, object, context, header)
+	if class != object.StorageClass && !header.Settings.IndexFull {
+		steps = append(steps, &indexcmd.Maintenance{TransitionVersion: &indexcmd.TransitionVersion{
+			Target: target, Version: object.Version, Class: class, KnownIndex: knownIndex,
+		}})
+	}
+	return steps
+}
+
+// findRulePrefix returns the longest prefix of all keys that the bucket's rules can change.
 func findRulePrefix(bucket *model.Bucket) (prefix string, hasRules bool) {
 	for _, rule := range bucket.Lifecycle {
-		if !rows.ExpiresVersions(rule) {
+		if !rows.ChangesVersions(rule) {
 			continue
 		}
 		if !hasRules {
@@ -85,128 +132,4 @@ func findRulePrefix(bucket *model.Bucket) (prefix string, hasRules bool) {
 		}
 	}
 	return prefix, hasRules
-}
-
-// lifecycleScan walks the versions of the buckets that have rules, a bounded number in each step.
-type lifecycleScan struct {
-	schedule      scanSchedule
-	configVersion uint64
-	// buckets remain to be scanned. The position is in the first.
-	buckets  []model.BucketID
-	position lifecyclePosition
-	// scannedCount counts the versions that the last step evaluated.
-	scannedCount int
-}
-
-// lifecyclePosition is the last version that was evaluated.
-type lifecyclePosition struct {
-	key     string
-	version model.VersionID
-	// context describes the next version of key. It was gathered from the view at knownIndex on, so
-	// an expiry that rests on it is void if the key has changed since.
-	context    versionContext
-	knownIndex model.LogIndex
-	// expiredVersion is the last noncurrent version of key whose expiry was planned, or zero.
-	expiredVersion model.VersionID
-}
-
-// seekCursor moves cursor to the next version to evaluate. An expiry of an earlier step changes the
-// key and so voids context. If it took effect, the key is evaluated again from its newest version.
-// Otherwise the key is left to the next scan, so that one with frequent writes cannot stop this one.
-func (p *lifecyclePosition) seekCursor(v *query.View, bucket model.BucketID, cursor *query.VersionCursor) {
-	switch {
-	case p.expiredVersion == 0:
-		cursor.SeekAfter(p.key, p.version)
-	case v.ReadHistory(indexcmd.ObjectKey{Bucket: bucket, Key: p.key}, p.expiredVersion) == nil:
-		cursor.SeekKey(p.key)
-		*p = lifecyclePosition{}
-	default:
-		cursor.SeekAfter(p.key, model.LatestVersion)
-	}
-}
-
-// chooseStart makes the first scan of a term begin at an arbitrary key. The position is not stored,
-// so if every term began at the first key, a scan that outlasts the terms would never reach the last.
-// rowKeys are a sample of all keys, and the log index selects one.
-func (s *lifecycleScan) chooseStart(v *query.View, rowKeys [][]byte) {
-	var starts []indexcmd.ObjectKey
-	for _, rowKey := range rowKeys {
-		if len(rowKey) > rows.NumberKeySize && rows.Table(rowKey[0]) == rows.TableCurrent {
-			start := rows.DecodeObjectKey(rowKey)
-			if bucket := v.BucketsByID[start.Bucket]; bucket != nil &&
-				slices.ContainsFunc(bucket.Lifecycle, rows.ExpiresVersions) {
-				starts = append(starts, start)
-			}
-		}
-	}
-	if len(starts) == 0 {
-		return
-	}
-	start := starts[uint64(v.Position.Index)%uint64(len(starts))]
-	// configVersion stays zero, so a whole scan follows this partial one without a pause.
-	buckets := slices.Sorted(maps.Keys(v.BucketsByID))
-	s.buckets = slices.DeleteFunc(buckets, func(id model.BucketID) bool { return id < start.Bucket })
-	s.position = lifecyclePosition{key: start.Key, version: model.LatestVersion}
-}
-
-func (s *lifecycleScan) planStep(v *query.View, elapsed time.Duration) (steps []*indexcmd.Maintenance) {
-	if !s.schedule.isRunning && s.configVersion != v.ConfigVersion {
-		s.schedule.startTime = elapsed
-	}
-	s.schedule.runStep(v, elapsed, func() bool {
-		if len(s.buckets) == 0 {
-			s.configVersion, s.buckets = v.ConfigVersion, slices.Sorted(maps.Keys(v.BucketsByID))
-		}
-		for len(s.buckets) > 0 {
-			if bucket := v.BucketsByID[s.buckets[0]]; bucket != nil && !s.scanBucket(v, bucket, &steps) {
-				return false
-			}
-			s.buckets, s.position = s.buckets[1:], lifecyclePosition{}
-		}
-		return true
-	})
-	return steps
-}
-
-// scanBucket evaluates versions until the bucket ends, the step has read enough or steps is full.
-func (s *lifecycleScan) scanBucket(
-	v *query.View, bucket *model.Bucket, steps *[]*indexcmd.Maintenance,
-) (isFinished bool) {
-	prefix, hasRules := findRulePrefix(bucket)
-	if !hasRules {
-		return true
-	}
-	cursor := v.OpenVersionCursor(bucket.ID, prefix, true)
-	defer cursor.Close()
-	position := &s.position
-	position.seekCursor(v, bucket.ID, cursor)
-	for ; cursor.IsValid(); s.scannedCount++ {
-		if s.scannedCount >= VersionsPerScanStep || len(*steps) >= ExpiriesPerStep {
-			return false
-		}
-		row := cursor.ReadRow()
-		if row.Key != position.key {
-			*position = lifecyclePosition{key: row.Key, knownIndex: v.Position.Index}
-		}
-		cursor.Advance()
-		context := position.context
-		context.hasOlder = cursor.IsValid() && cursor.GetKey() == row.Key
-		target := indexcmd.ObjectKey{Bucket: bucket.ID, Key: row.Key}
-		if isSelectedByAnyRule(bucket.Lifecycle, &row.Object, context, &v.Header) {
-			expiry := &indexcmd.ExpireVersion{Target: target, KnownIndex: position.knownIndex}
-			if !row.IsCurrent {
-				expiry.Version, position.expiredVersion = row.Version, row.Version
-			}
-			*steps = append(*steps, &indexcmd.Maintenance{ExpireVersion: expiry})
-		} else if until := findExpiredAttributes(bucket.Lifecycle, &row.Object, &v.Header); until != 0 {
-			expiry := &indexcmd.ExpireAttributes{Target: target, Version: row.Version, ReplacedUntil: until}
-			*steps = append(*steps, &indexcmd.Maintenance{ExpireAttributes: expiry})
-		}
-		position.version = row.Version
-		if context.newerCount > 0 && !row.IsDeleteMarker {
-			position.context.newerNoncurrentCount++
-		}
-		position.context.newerCount, position.context.successorTime = context.newerCount+1, row.ModifiedAt
-	}
-	return true
 }

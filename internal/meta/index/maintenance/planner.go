@@ -13,8 +13,7 @@ import (
 const (
 	// RowsPerScanStep bounds the rows that one step reads from each table.
 	RowsPerScanStep = 2000
-	// VersionsPerScanStep is that bound for lifecycle rules. A scan that finds nothing takes eight steps
-	// a second, and so 3.5 hours for two billion versions.
+	// VersionsPerScanStep is that bound for each shard of a lifecycle scan.
 	VersionsPerScanStep = 20_000
 	// usageStepInterval leaves most of the apply loop to clients while an upgraded index is counted.
 	usageStepInterval = 50 * time.Millisecond
@@ -28,8 +27,10 @@ const (
 // Planner decides the index's maintenance for one term of leadership. It starts no goroutine
 // and is not safe for concurrent use.
 type Planner struct {
-	// SampleRowKeys returns row keys that are spread over the whole index.
-	SampleRowKeys func() ([][]byte, error)
+	// ListSplitKeys returns sorted row keys that are spread over the whole index.
+	ListSplitKeys func() ([][]byte, error)
+	// ReadInParallel calls read for each index below count, with a clone of the view of the current PlanStep.
+	ReadInParallel func(count int, read func(*query.View, int))
 	// ErasureInterval separates the passes that remove deleted keys from the members' files.
 	ErasureInterval time.Duration
 
@@ -52,11 +53,6 @@ func (p *Planner) PlanStep(v *query.View, elapsed time.Duration, now time.Time) 
 	if v.Cluster == 0 {
 		return nil
 	}
-	if !p.isStarted {
-		rowKeys, err := p.SampleRowKeys()
-		v.RecordError(err)
-		p.lifecycle.chooseStart(v, rowKeys)
-	}
 	if clock := p.planClock(v, elapsed, now); clock != nil {
 		steps = append(steps, &indexcmd.Maintenance{AdvanceClock: clock})
 	}
@@ -67,20 +63,31 @@ func (p *Planner) PlanStep(v *query.View, elapsed time.Duration, now time.Time) 
 		p.nextUsageStep = elapsed + usageStepInterval
 		steps = append(steps, &indexcmd.Maintenance{CountUsage: true})
 	}
-	steps = append(steps, p.planChangeLogs(v)...)
+	steps = append(steps, p.planChangeLog(v)...)
 	p.sessions.runStep(v, elapsed, func() bool { return p.planSessions(v, &steps) })
 	p.uploads.runStep(v, elapsed, func() bool { return p.planUploads(v, &steps) })
 	// A restored index may have a lifecycle rule that was removed after the backup. A delete marker from a
 	// cluster time that lags would let the version below it expire early.
 	lag := v.LeaderTime - v.LimitByClusterTime(v.LeaderTime)
 	if !v.Settings.IsClosed && lag <= model.MaxUnconfirmedClockStep.Milliseconds() {
-		steps = append(steps, p.lifecycle.planStep(v, elapsed)...)
+		steps = append(steps, p.planLifecycle(v, elapsed)...)
 	}
 	return steps
 }
 
 // GetScannedCount returns the number of versions that the last step checked against lifecycle rules.
 func (p *Planner) GetScannedCount() int { return p.lifecycle.scannedCount }
+
+// RequestLifecycleScan makes a scan of the versions due at once, until one has ended that began at minIndex or later.
+func (p *Planner) RequestLifecycleScan(minIndex model.LogIndex) {
+	p.lifecycle.requestedIndex = minIndex
+}
+
+// GetLifecycleScanIndex returns the log index at which the last whole scan began, or zero.
+func (p *Planner) GetLifecycleScanIndex() model.LogIndex { return p.lifecycle.finishedIndex }
+
+// DiscardLifecycleScan follows a step that was not committed. The scans so far then do not count as whole.
+func (p *Planner) DiscardLifecycleScan() { p.lifecycle.startIndex, p.lifecycle.finishedIndex = 0, 0 }
 
 // planClock sends the first step of a term early, so that short terms advance the uptime too.
 func (p *Planner) planClock(v *query.View, elapsed time.Duration, now time.Time) *indexcmd.AdvanceClock {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"strings"
 
 	"photostore/internal/cluster/change"
@@ -12,12 +13,12 @@ import (
 const changeBytesPerPage = 256 << 10
 
 func (v *View) readChanges(query *change.Query) (*change.Page, error) {
-	if query.Log >= change.LogCount || v.Format < model.Format5 {
-		return nil, model.Errorf(model.CodeInvalidRequest, "format %d has no change log %d", v.Format, query.Log)
+	if v.Format < model.Format5 {
+		return nil, model.Errorf(model.CodeInvalidRequest, "format %d has no change log", v.Format)
 	}
-	page := &change.Page{End: v.Position.Index, Horizon: v.ChangeLogs[query.Log].Horizon}
+	page := &change.Page{End: v.Position.Index, Horizon: v.ChangeLog.Horizon}
 	byteCount := 0
-	for key, value := range v.ScanChanges(query.Log, max(query.After, page.Horizon.Index)) {
+	for key, value := range v.ScanChanges(max(query.After, page.Horizon.Index)) {
 		for _, recorded := range v.DecodeChanges(key, value) {
 			if (query.Bucket == 0 || query.Bucket == recorded.Bucket) && strings.HasPrefix(recorded.Key, query.Prefix) {
 				page.Changes = append(page.Changes, recorded)
@@ -31,21 +32,29 @@ func (v *View) readChanges(query *change.Query) (*change.Page, error) {
 	return page, nil
 }
 
-// findOldestChange returns a time that no recorded change precedes, or zero if there is none.
+// findOldestChange returns a time that no recorded change and no stored event precedes, or zero if there is none.
 func (v *View) findOldestChange() (oldest int64) {
-	for log := range change.LogCount {
-		row := v.FindChangeRow(log, v.ChangeLogs[log].Horizon.Index)
-		if row == nil {
-			continue
-		}
-		for _, reset := range v.ClockResets {
-			if reset.Index >= row.Index {
-				row.Time = min(row.Time, reset.Time)
-			}
-		}
-		if oldest == 0 || row.Time < oldest {
-			oldest = row.Time
+	observe := func(index model.LogIndex, time int64) {
+		time = v.LimitByClockResets(index, time)
+		oldest = min(cmp.Or(oldest, time), time)
+	}
+	if row := v.FindChangeRow(v.ChangeLog.Horizon.Index); row != nil {
+		observe(row.Index, row.Time)
+	}
+	for _, queue := range v.EventQueues {
+		if events := v.ReadEvents(queue.ID, queue.TrimmedHead, 1); len(events) > 0 {
+			observe(events[0].Entry.Index, events[0].Entry.Time)
 		}
 	}
 	return oldest
+}
+
+// LimitByClockResets returns the cluster time of the log entry at index, or less if the clock was set back since.
+func (v *View) LimitByClockResets(index model.LogIndex, time int64) int64 {
+	for _, reset := range v.ClockResets {
+		if reset.Index >= index {
+			time = min(time, reset.Time)
+		}
+	}
+	return time
 }

@@ -167,6 +167,12 @@ func (c *VersionCursor) ReadRow() *rows.Version {
 	return new(rows.Version)
 }
 
+// ReadRowInto is ReadRow for a long scan, which reuses row and needs only the fields that decode reads.
+func (c *VersionCursor) ReadRowInto(row *rows.Version, decode rows.ManifestDecoder) {
+	head := c.getHead()
+	head.reader.DecodeVersionInto(row, head.key, head.getValue(), head.table, decode)
+}
+
 func (c *VersionCursor) readSummary() indexquery.ListedObject {
 	head := c.getHead()
 	object := head.reader.DecodeSummary(head.key, head.getValue())
@@ -181,6 +187,7 @@ func (c *VersionCursor) readSummary() indexquery.ListedObject {
 		MD5:            object.MD5,
 		PartCount:      object.PartCount,
 		Origin:         object.Origin,
+		StorageClass:   object.StorageClass,
 		TagsReplacedAt: object.History.GetTagsReplacedAt(),
 	}
 }
@@ -191,6 +198,7 @@ func (c *VersionCursor) readDetails() (details indexquery.VersionDetails) {
 	if row == nil {
 		return details // The reader has the error.
 	}
+	details.Lock = row.Lock
 	if details.FirstVersion, details.Attributes = row.GetFirstVersion(), row.Attributes; row.History != nil {
 		details.AttributesChangedAt = row.History.ChangedAt
 	}

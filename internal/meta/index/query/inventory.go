@@ -31,6 +31,10 @@ func (v *View) readPartition(query *indexquery.PartitionQuery) (*indexquery.Part
 	record := v.PlacementMap.GetPartition(query.Partition)
 	page := &indexquery.PartitionPage{Record: *record}
 	page.Holders, _ = v.PlacementMap.AppendReadOrder(nil, record)
+	if record.ID.IsSlot() && len(record.Owners) > 0 {
+		group, _ := record.ID.LocateSlot()
+		page.IsGroupAtRisk = v.PlacementMap.IsGroupAtRisk(v.PlacementMap.GetGroup(group))
+	}
 	if query.IncludeOtherNodes {
 		page.OtherNodes = v.PlacementMap.ListOtherNodes(record)
 	}
@@ -94,9 +98,20 @@ func (v *View) readDeletions(query *indexquery.DeletionsQuery) (*indexquery.Dele
 // manifestCursorHeaderSize is the size of the bucket ID and the version ID that precede the key in a cursor.
 const manifestCursorHeaderSize = 16
 
-func encodeManifestCursor(bucket model.BucketID, row *rows.Version) []byte {
-	cursor := binary.BigEndian.AppendUint64(nil, uint64(bucket))
-	return append(binary.BigEndian.AppendUint64(cursor, uint64(row.Version)), row.Key...)
+func encodeManifestCursor(target indexcmd.ObjectKey, version model.VersionID) []byte {
+	cursor := binary.BigEndian.AppendUint64(nil, uint64(target.Bucket))
+	return append(binary.BigEndian.AppendUint64(cursor, uint64(version)), target.Key...)
+}
+
+// SelectManifestSplits returns up to maxCount cursors that are spread evenly over the sorted rowKeys. Each follows
+// all versions of its key, so no key is in two ranges.
+func SelectManifestSplits(rowKeys [][]byte, maxCount int) (splits [][]byte) {
+	keys := rows.DecodeCurrentKeys(rowKeys)
+	count := min(len(keys), maxCount)
+	for i := range count {
+		splits = append(splits, encodeManifestCursor(keys[i*len(keys)/count], model.LatestVersion))
+	}
+	return splits
 }
 
 // decodeManifestCursor returns zero values for an empty cursor.
@@ -146,10 +161,17 @@ func (v *View) readManifests(query *indexquery.ManifestsQuery) (*indexquery.Mani
 	if err != nil {
 		return nil, err
 	}
-	builder := manifestPageBuilder{query: query}
+	until, _, err := decodeManifestCursor(query.Until)
+	if err != nil {
+		return nil, err
+	}
+	isPastEnd := func(bucket model.BucketID, key string) bool {
+		return len(query.Until) > 0 && (bucket > until.Bucket || (bucket == until.Bucket && key > until.Key))
+	}
+	builder, row := manifestPageBuilder{query: query}, new(rows.Version)
 	for _, id := range slices.Sorted(maps.Keys(v.BucketsByID)) {
 		name := v.BucketsByID[id].Name
-		if id < after.Bucket || builder.isFull() || model.IsInternalBucket(name) {
+		if id < after.Bucket || isPastEnd(id, "") || builder.isFull() || model.IsInternalBucket(name) {
 			continue
 		}
 		cursor := v.OpenVersionCursor(id, "", true)
@@ -158,11 +180,11 @@ func (v *View) readManifests(query *indexquery.ManifestsQuery) (*indexquery.Mani
 		} else {
 			cursor.SeekKey("")
 		}
-		for ; cursor.IsValid(); cursor.Advance() {
-			row := cursor.ReadRow()
+		for ; cursor.IsValid() && !isPastEnd(id, cursor.GetKey()); cursor.Advance() {
+			cursor.ReadRowInto(row, (*model.Object).DecodeWithoutHeaders)
 			builder.addRow(name, row)
 			if builder.isFull() {
-				builder.page.Next = encodeManifestCursor(id, row)
+				builder.page.Next = encodeManifestCursor(indexcmd.ObjectKey{Bucket: id, Key: row.Key}, row.Version)
 				break
 			}
 		}

@@ -87,6 +87,10 @@ func (v *View) ListObjects(query *indexquery.ListObjectsQuery) (*indexquery.Obje
 			page.Objects = slices.Grow(page.Objects, min(listRange.Limit, model.MaxListCount)-smallPageCount)
 		}
 		object := cursor.readSummary()
+		if object.StorageClass != model.ClassStandard {
+			skipped := make([]model.StorageClass, len(page.Objects)-len(page.Classes))
+			page.Classes = append(append(page.Classes, skipped...), object.StorageClass)
+		}
 		page.Objects = append(page.Objects, object)
 		if query.IncludesOrigins {
 			page.Origins = append(page.Origins, object.Origin)

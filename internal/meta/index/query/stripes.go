@@ -1,23 +1,26 @@
 package query
 
 import (
+	"iter"
+	"slices"
+
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
 )
 
-func (v *View) readStripes(ids []model.BlobID) ([]*model.Stripe, error) {
+func (v *View) readStripes(ids []model.BlobID) (stripes []*model.Stripe, firstLiveShards []uint8, _ error) {
 	if len(ids) > indexquery.MaxStripesPerQuery {
-		return nil, model.Errorf(model.CodeInvalidArgument, "the query names %d blobs, expected at most %d",
+		return nil, nil, model.Errorf(model.CodeInvalidArgument, "the query names %d blobs, expected at most %d",
 			len(ids), indexquery.MaxStripesPerQuery)
 	}
-	stripes := make([]*model.Stripe, len(ids))
+	stripes, firstLiveShards = make([]*model.Stripe, len(ids)), make([]uint8, len(ids))
 	for index, id := range ids {
 		if row := v.FindStripe(id); row != nil {
-			stripes[index] = &row.Stripe
+			stripes[index], firstLiveShards[index] = &row.Stripe, row.FindFirstLiveShard()
 		}
 	}
-	return stripes, nil
+	return stripes, firstLiveShards, nil
 }
 
 func (v *View) readCodingQueue(query *indexquery.CodingQuery) *indexquery.CodingPage {
@@ -34,9 +37,30 @@ func (v *View) readCodingQueue(query *indexquery.CodingQuery) *indexquery.Coding
 		}
 		page.Blobs = append(page.Blobs, *queued)
 	}
-	for key := range v.ScanPrefix(rows.TableDamagedStripe.EncodePrefix()) {
+	for key, value := range v.ScanPrefix(rows.TableDamagedStripe.EncodePrefix()) {
 		page.OldestDamage = new(model.Generation(rows.DecodeNumber(key)))
+		if damage := rows.DecodeRecord[rows.StripeDamage](&v.Reader, value); damage != nil {
+			page.OldestDamageAge = v.Uptime - damage.Uptime
+		}
 		break
 	}
+	if query.DamagedFrom != nil {
+		page.DamagedStripes = listStripes(v.ScanDamagedStripes(*query.DamagedFrom))
+	}
+	if query.GroupFrom != nil {
+		page.GroupStripes = listStripes(v.ScanGroup(*query.GroupFrom))
+	}
 	return page
+}
+
+func listStripes(stripes iter.Seq[*rows.Stripe]) (listed []indexquery.ListedStripe) {
+	for row := range stripes {
+		listed = append(listed, indexquery.ListedStripe{
+			ID: row.Stripe.ID, LiveMembers: slices.Collect(row.LiveMembers()), DamagedIn: row.DamagedIn,
+		})
+		if len(listed) == indexquery.MaxStripesPerPage {
+			break
+		}
+	}
+	return listed
 }

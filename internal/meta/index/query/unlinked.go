@@ -10,6 +10,9 @@ import (
 
 func (v *View) readUnlinkedBlobs(query *indexquery.UnlinkedBlobsQuery) (*indexquery.UnlinkedBlobPage, error) {
 	sources, cursor := []rows.Table{rows.TableStaged, rows.TablePart, rows.TablePendingDeletion}, query.Cursor
+	if query.PendingOnly {
+		sources = []rows.Table{rows.TablePendingDeletion}
+	}
 	if len(cursor) == 0 {
 		cursor = sources[0].EncodePrefix()
 	}
@@ -41,6 +44,9 @@ func (v *View) readUnlinkedBlobs(query *indexquery.UnlinkedBlobsQuery) (*indexqu
 			}
 			for len(page.Uploads) < len(page.Blobs) {
 				page.Uploads = append(page.Uploads, upload)
+				if query.PendingOnly {
+					page.PendingRows = append(page.PendingRows, rows.DecodeNumber(key))
+				}
 			}
 		}
 	}

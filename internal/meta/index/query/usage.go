@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
@@ -16,7 +17,24 @@ func (v *View) ListUsage() ([]indexquery.BucketUsage, error) {
 	}
 	usage := make([]indexquery.BucketUsage, 0, len(v.BucketsByName))
 	for _, name := range slices.Sorted(maps.Keys(v.BucketsByName)) {
-		usage = append(usage, indexquery.BucketUsage{Name: name, Usage: v.ReadUsage(v.BucketsByName[name].ID)})
+		bucket := v.BucketsByName[name]
+		usage = append(usage, indexquery.BucketUsage{
+			Name: name, Usage: v.ReadUsage(bucket.ID), Quota: bucket.Quota, HasObjectLock: bucket.Lock.IsEnabled,
+		})
+	}
+	return usage, nil
+}
+
+func (v *View) readQuotaUsage(target indexcmd.ObjectKey) (usage indexquery.QuotaUsage, _ error) {
+	bucket, err := v.FindBucket(target.Bucket)
+	if err != nil {
+		return usage, err
+	}
+	usage.Used = v.ReadUsage(bucket.ID).GetFootprint()
+	if bucket.Versioning != model.VersioningEnabled {
+		if replaced := v.FindVersion(bucket, target.Key, v.ReadCurrent(target), model.NullVersion); replaced != nil {
+			usage.Replaced = replaced.GetFootprint()
+		}
 	}
 	return usage, nil
 }

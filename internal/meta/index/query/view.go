@@ -41,12 +41,15 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 			func(bucket model.Bucket) bool { return model.IsInternalBucket(bucket.Name) })
 		for i := range result.Buckets {
 			result.Buckets[i].Lifecycle, result.Buckets[i].Documents = nil, nil
+			result.Buckets[i].Notifications = nil
 		}
 	case query.BucketUsage:
 		result.BucketUsage, err = v.ListUsage()
 		result.OvertakenUploads = v.listAllOvertakenUploads()
 		result.BucketUsage = slices.DeleteFunc(result.BucketUsage,
 			func(usage indexquery.BucketUsage) bool { return model.IsInternalBucket(usage.Name) })
+	case query.QuotaUsage != nil:
+		result.QuotaUsage, err = v.readQuotaUsage(*query.QuotaUsage)
 	case query.ListAccessKeys:
 		result.AccessKeys = copySortedValues(v.AccessKeys)
 		for i := range result.AccessKeys {
@@ -61,7 +64,7 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 	case query.Changes != nil:
 		result.Changes, err = v.readChanges(query.Changes)
 	case query.Clock:
-		result.Clock = &v.ClusterClock
+		result.Clock, result.RetentionClock = &v.ClusterClock, v.GetRetentionClock()
 	case query.BucketLoss != 0:
 		result.BucketLossTime = v.ReadBucketLossTime(query.BucketLoss)
 	case query.LastID:
@@ -72,6 +75,7 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 		}
 	case query.GenerationLog:
 		result.OldestPutAt, result.RecoveryReleases = v.findOldestPut(), v.RecoveryChain.Releases
+		result.StaleLabels, _ = v.DescribeStaleLabels()
 		for _, end := range rows.LoadRecords[indexquery.GenerationEnd](&v.Reader, rows.TableGenerationLog) {
 			result.GenerationLog = append(result.GenerationLog, *end)
 		}
@@ -84,7 +88,7 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 	case query.Partition != nil:
 		result.Partition, err = v.readPartition(query.Partition)
 	case len(query.Stripes) > 0:
-		result.Stripes, err = v.readStripes(query.Stripes)
+		result.Stripes, result.FirstLiveShards, err = v.readStripes(query.Stripes)
 	case query.Coding != nil:
 		result.Coding = v.readCodingQueue(query.Coding)
 	case query.Deletions != nil:

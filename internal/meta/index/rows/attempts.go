@@ -48,6 +48,21 @@ func (r *Reader) ScanSignedChanges(period, scope uint64, signedAt uint32) func(y
 	}
 }
 
+// PeriodScope names the rows of TableSignedChange that a late command reads with one seek.
+type PeriodScope struct{ Period, Scope uint64 }
+
+// DecodePeriodScope decodes the beginning of a key of TableSignedChange.
+func DecodePeriodScope(rowKey []byte) PeriodScope {
+	return PeriodScope{DecodeNumber(rowKey), binary.BigEndian.Uint64(rowKey[NumberKeySize:])}
+}
+
+// HasSignedChange reports whether scope has a row whose SignedAt is at least signedAt.
+func (r *Reader) HasSignedChange(scope PeriodScope, signedAt uint32) bool {
+	lower := SignedChange{SignedAt: signedAt}.EncodeKey(scope.Period, scope.Scope)
+	value, _ := r.ReadFirst(lower, ComputePrefixEnd(TableSignedChange.EncodeNumbers(scope.Period, scope.Scope)))
+	return value != nil
+}
+
 // ReadSignedChange completes the row that has the SignedAt and the Fingerprint of key. Without one, Index is zero.
 func (r *Reader) ReadSignedChange(period, scope uint64, key SignedChange) SignedChange {
 	if value := r.Get(key.EncodeKey(period, scope)); value != nil {

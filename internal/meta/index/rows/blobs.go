@@ -56,19 +56,3 @@ func (s *State) ReadPurgeableRow(reader *Reader) *PendingDeletion {
 	}
 	return row
 }
-
-// EncodeSharedBlobsKey returns the key in TableSharedBlobs of the list that begins with first.
-func EncodeSharedBlobsKey(first model.BlobID) []byte {
-	return append(TableSharedBlobs.EncodePrefix(), first[:]...)
-}
-
-// CountFurtherVersions returns the number of versions whose blobs begin with first, minus one.
-func (s *State) CountFurtherVersions(reader *Reader, first model.BlobID) (count uint64) {
-	if s.SharedListCount == 0 {
-		return 0
-	}
-	if value := reader.Get(EncodeSharedBlobsKey(first)); value != nil {
-		count, _ = reader.DecodeUvarint(value)
-	}
-	return count
-}

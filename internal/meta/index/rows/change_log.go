@@ -9,10 +9,10 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// Each change.Log is a table with one row for each log entry that has such changes. The keys ascend, so a row costs
+// TableDestructionLog has one row for each log entry that has recorded changes. The keys ascend, so a row costs
 // one write at the end of its table, and one range deletion drops many.
 
-// ChangeLogState is the part of a change.Log that the header holds.
+// ChangeLogState is the part of the log that the header holds.
 type ChangeLogState struct {
 	Horizon change.Horizon `cbor:"1,keyasint,omitzero"`
 	// WrittenBytes sums the sizes of all changes that were ever recorded.
@@ -28,11 +28,6 @@ type ChangeRow struct {
 	Uptime time.Duration
 	// Offset is ChangeLogState.WrittenBytes before the row.
 	Offset uint64
-}
-
-// GetChangeTable returns the table of log, which is below change.LogCount.
-func GetChangeTable(log change.Log) Table {
-	return [change.LogCount]Table{TableChangeLog, TableDestructionLog}[log]
 }
 
 // Encode returns the value of a row with encodedChanges, which are results of AppendChange.
@@ -173,16 +168,16 @@ func (r *Reader) DecodeChanges(key, value []byte) (changes []change.Change) {
 	return changes
 }
 
-// FindChangeRow returns the first row of log after the log index after, or nil.
-func (r *Reader) FindChangeRow(log change.Log, after model.LogIndex) *ChangeRow {
-	for key, value := range r.ScanChanges(log, after) {
+// FindChangeRow returns the first row after the log index after, or nil.
+func (r *Reader) FindChangeRow(after model.LogIndex) *ChangeRow {
+	for key, value := range r.ScanChanges(after) {
 		return new((&changeDecoder{r, value}).readRow(key))
 	}
 	return nil
 }
 
-// ScanChanges yields the rows of log after the log index after.
-func (r *Reader) ScanChanges(log change.Log, after model.LogIndex) func(yield func(key, value []byte) bool) {
-	table := GetChangeTable(log)
+// ScanChanges yields the rows after the log index after.
+func (r *Reader) ScanChanges(after model.LogIndex) func(yield func(key, value []byte) bool) {
+	const table = TableDestructionLog
 	return r.ScanRange(ComputeSuccessor(table.EncodeNumber(uint64(after))), ComputePrefixEnd(table.EncodePrefix()))
 }

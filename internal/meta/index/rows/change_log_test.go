@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzDecodeChanges(f *testing.F) {
-	key := TableChangeLog.EncodeNumber(9)
+	key := TableDestructionLog.EncodeNumber(9)
 	version := change.Version{ID: 7, WrittenAt: 5000, Size: 2 << 20, IsPublic: true}
 	older := change.Version{ID: 3, WrittenAt: 9000, IsNullVersion: true, IsDeleteMarker: true}
 	for _, recorded := range []change.Change{

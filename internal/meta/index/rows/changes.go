@@ -19,12 +19,18 @@ const ChangeSlotCount = 1 << 18
 
 // HashChange is 64-bit FNV-1a over name, seeded with the bucket ID. It is part of the format.
 func HashChange(bucket model.BucketID, name string) ChangeHash {
-	const offsetBasis, prime = 14695981039346656037, 1099511628211
-	hash := (offsetBasis ^ uint64(bucket)) * prime
-	for i := range len(name) {
-		hash = (hash ^ uint64(name[i])) * prime
+	const offsetBasis = 14695981039346656037
+	return ChangeHash((offsetBasis ^ uint64(bucket)) * fnvPrime).extend(name)
+}
+
+const fnvPrime = 1099511628211
+
+// extend returns the hash of the name that continues with suffix.
+func (h ChangeHash) extend(suffix string) ChangeHash {
+	for i := range len(suffix) {
+		h = (h ^ ChangeHash(suffix[i])) * fnvPrime
 	}
-	return ChangeHash(hash)
+	return h
 }
 
 // GetSlot returns the number of the hash's row in TableChange.

@@ -26,7 +26,7 @@ type hiddenEntry struct {
 // HashObjectName returns the target of the functions in this file, and is part of the format. It takes bucketName
 // because a bucket that is deleted and created again has another ID, while its objects have the same URLs.
 func HashObjectName(bucketName, key string) ChangeHash {
-	return HashChange(0, bucketName+"/"+key)
+	return HashChange(0, bucketName).extend("/").extend(key)
 }
 
 // GetDate returns the highest date of target's deleted objects, or zero if the row has no entry for it.
@@ -37,6 +37,14 @@ func (h HiddenDate) GetDate(target ChangeHash) int64 {
 		}
 	}
 	return 0
+}
+
+// GetHighestDate returns the highest date in the row, of any key.
+func (h HiddenDate) GetHighestDate() int64 {
+	if len(h.entries) == 0 {
+		return h.overflowDate
+	}
+	return max(h.overflowDate, h.entries[len(h.entries)-1].date)
 }
 
 // MatchesKey reports whether an object of target with that date or a later one may have been deleted.
@@ -68,8 +76,12 @@ func EncodeHiddenDateKey(target ChangeHash) []byte {
 }
 
 // ReadHiddenDate returns the row of target's slot, or the zero value.
-func (r *Reader) ReadHiddenDate(target ChangeHash) (row HiddenDate) {
-	value := r.Get(EncodeHiddenDateKey(target))
+func (r *Reader) ReadHiddenDate(target ChangeHash) HiddenDate {
+	return r.DecodeHiddenDate(r.Get(EncodeHiddenDateKey(target)))
+}
+
+// DecodeHiddenDate returns the zero value if value is nil.
+func (r *Reader) DecodeHiddenDate(value []byte) (row HiddenDate) {
 	if value == nil {
 		return row
 	}

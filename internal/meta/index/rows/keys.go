@@ -1,5 +1,3 @@
-// Package rows defines the stored format of the index: the keys and values of its tables, and the state that
-// is loaded from them. It reads through a Source, and knows no storage engine.
 package rows
 
 import (
@@ -11,7 +9,7 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// Table is the first byte of a row's key. docs/formats.md gives each table's keys and values.
+// Table is the first byte of a row's key. The package comment gives each table's keys and values.
 // Integers in keys are big-endian.
 type Table byte
 
@@ -40,6 +38,10 @@ const (
 	TableGenerationLog   Table = 'g'
 	// TableSharedBlobs counts the further versions that have the same blobs, by the ID of the first blob.
 	TableSharedBlobs Table = 'l'
+	// TableLinkedCopy names the versions that the labels of their blobs do not describe, by the ID of the first blob.
+	TableLinkedCopy Table = 'k'
+	// TableStaleLabel has the lists of blobs that only such versions hold, oldest first.
+	TableStaleLabel Table = 'f'
 
 	// TableCodingQueue has the blobs that await a stripe, by size. TableLocation has the stripe ID of each coded blob.
 	TableCodingQueue Table = 'Q'
@@ -71,9 +73,12 @@ const (
 
 	// TableBucketLoss has the result of Reader.ReadBucketLossTime for each bucket.
 	TableBucketLoss Table = 'M'
-	// TableChangeLog and TableDestructionLog hold change.LogSubscribed and change.LogDestructions, by log index.
-	TableChangeLog      Table = 'a'
+	// TableDestructionLog has the change.Change records, by log index.
 	TableDestructionLog Table = 'A'
+
+	TableDestinations Table = 'E'
+	// TableEvent has the EventRows. See EncodeEventKey.
+	TableEvent Table = 'a'
 
 	TableUsage Table = 'U'
 
@@ -85,9 +90,8 @@ const (
 	// TableBackdatable has the log index that created each internal upload that may still be backdated.
 	TableBackdatable Table = 'r'
 
-	// FirstLocalTable and the later tables differ between members. They hold the key filter and, after the row
-	// of TableFilterCopy, the chain of transactions. The chunks come last, so that a flush without one does not
-	// overlap them.
+	// FirstLocalTable and the later tables differ between members. They hold the chain of transactions, after the row
+	// of TableFilterCopy. Until release 0.4.0 they also held a filter of all keys.
 	FirstLocalTable        = TableFilterLog
 	TableFilterLog   Table = 'x'
 	TableFilterCopy  Table = 'y'

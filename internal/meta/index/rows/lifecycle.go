@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 )
 
@@ -24,8 +25,18 @@ func isUploadSelected(rules []model.LifecycleRule, upload *model.Upload, header 
 	})
 }
 
-// ExpiresVersions reports whether rule is enabled and can remove a version.
-func ExpiresVersions(rule model.LifecycleRule) bool {
-	expiresCurrent := rule.ExpirationDays > 0 || rule.ExpirationDate != 0
-	return rule.IsEnabled && (expiresCurrent || rule.ExpiresDeleteMarkers || rule.NoncurrentDays > 0)
+// ChangesVersions reports whether rule is enabled and can remove a version or change its class.
+func ChangesVersions(rule model.LifecycleRule) bool {
+	changesCurrent := rule.ExpirationDays > 0 || rule.ExpirationDate != 0 || len(rule.Transitions) > 0
+	return rule.IsEnabled && (changesCurrent || rule.ExpiresDeleteMarkers || rule.NoncurrentDays > 0)
+}
+
+// DecodeCurrentKeys returns the object keys of those of rowKeys that are in TableCurrent.
+func DecodeCurrentKeys(rowKeys [][]byte) (keys []indexcmd.ObjectKey) {
+	for _, rowKey := range rowKeys {
+		if len(rowKey) > NumberKeySize && Table(rowKey[0]) == TableCurrent {
+			keys = append(keys, DecodeObjectKey(rowKey))
+		}
+	}
+	return keys
 }

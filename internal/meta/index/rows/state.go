@@ -94,10 +94,20 @@ type Header struct {
 	// The remaining fields need model.Format5. It uses no VersionTime, UptimeSecondIndex or MaxMarkerTime.
 
 	model.ClusterClock
-	ChangeLogs [change.LogCount]ChangeLogState `cbor:"582,keyasint,omitzero"`
-	Coding     indexquery.CodingCounts         `cbor:"818,keyasint,omitzero"`
+	ChangeLog ChangeLogState `cbor:"931,keyasint,omitzero"`
+	// EventQueues has the queue of each of State.Destinations. It is replaced, never modified, once published.
+	EventQueues []change.Queue          `cbor:"930,keyasint,omitempty"`
+	Coding      indexquery.CodingCounts `cbor:"818,keyasint,omitzero"`
 	// CodedBelow exceeds the generation of every blob that has entered a stripe.
 	CodedBelow model.Generation `cbor:"819,keyasint,omitempty"`
+	// LostBelow exceeds the generation of every blob that was purged before its grace period had ended.
+	LostBelow model.Generation `cbor:"1214,keyasint,omitempty"`
+	// StaleLabelCount is the number of rows in TableStaleLabel.
+	StaleLabelCount int64 `cbor:"871,keyasint,omitempty"`
+	// OldestReleasedLabel becomes indexquery.GenerationEnd.OldestReleasedLabel. It is replaced, never modified.
+	OldestReleasedLabel *model.Generation `cbor:"872,keyasint,omitempty"`
+	// LifecycleProgress is the last indexcmd.LifecycleProgress. It is replaced, never modified.
+	LifecycleProgress []uint32 `cbor:"1121,keyasint,omitempty"`
 }
 
 // LimitByClusterTime returns timestamp, but from model.Format5 on at most the cluster time.
@@ -120,6 +130,8 @@ type State struct {
 	Gateways []model.GatewayID
 	// Mirrors is the one row of TableMirrors, in name order.
 	Mirrors []model.MirrorReport
+	// Destinations is the one row of TableDestinations, oldest first.
+	Destinations []*model.Destination
 	// LogNodes is the one row of TableLogNodes.
 	LogNodes indexcmd.LogNodes
 	// RecoveryChain is the one row of TableRecoveryChain.
@@ -161,6 +173,7 @@ func (s *State) BuildWireState() indexquery.State {
 		Format:           s.Format,
 		SealingKey:       s.DataKeys.GetSealingKey(),
 		IsClosed:         s.Settings.IsClosed,
+		HasStaleLabels:   s.StaleLabelCount > 0,
 		IsIndexFull:      s.Settings.IndexFull,
 		LostVersionCount: s.Settings.LostVersionCount,
 		DataKeyCount:     len(s.DataKeys.Keys),
@@ -225,6 +238,10 @@ func LoadState(reader *Reader) *State {
 	}
 	if stored := DecodeRecord[[]model.MirrorReport](reader, reader.Get(TableMirrors.EncodePrefix())); stored != nil {
 		loaded.Mirrors = *stored
+	}
+	destinations := reader.Get(TableDestinations.EncodePrefix())
+	if stored := DecodeRecord[[]*model.Destination](reader, destinations); stored != nil {
+		loaded.Destinations = *stored
 	}
 	if stored := DecodeRecord[indexcmd.LogNodes](reader, reader.Get(TableLogNodes.EncodePrefix())); stored != nil {
 		loaded.LogNodes = *stored

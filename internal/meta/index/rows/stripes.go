@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"time"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexquery"
@@ -20,6 +21,13 @@ type Stripe struct {
 	DamagedIn *model.Generation
 }
 
+// StripeDamage is a row of TableDamagedStripe.
+type StripeDamage struct {
+	_ struct{} `cbor:",toarray"`
+	// Uptime is when the first member left. The generation gives no age, since its length follows the grace period.
+	Uptime time.Duration
+}
+
 // LiveMembers yields the members that have not left the stripe.
 func (s *Stripe) LiveMembers() iter.Seq[model.BlobRef] {
 	return func(yield func(model.BlobRef) bool) {
@@ -29,6 +37,14 @@ func (s *Stripe) LiveMembers() iter.Seq[model.BlobRef] {
 			}
 		}
 	}
+}
+
+// FindFirstLiveShard returns the shard of the first of LiveMembers, or the number of members if none lives.
+func (s *Stripe) FindFirstLiveShard() (shard uint8) {
+	for int(shard) < len(s.Stripe.Members) && s.LiveMask&(1<<shard) == 0 {
+		shard++
+	}
+	return shard
 }
 
 func encodeGroupPrefix(group model.GroupID) []byte {
@@ -104,13 +120,35 @@ func (r *Reader) scanFragments(partition model.PartitionID, from model.BlobID) i
 		first = from
 	}
 	return func(yield func(model.BlobRef) bool) {
-		for _, value := range r.ScanRange(EncodeStripeKey(first), ComputePrefixEnd(encodeGroupPrefix(group))) {
-			row := r.decodeStripe(value)
-			if row == nil || slot >= row.Stripe.Code.GetSlotCount() {
+		for row := range r.ScanGroup(first) {
+			if slot >= row.Stripe.Code.GetSlotCount() {
 				return
 			}
 			fragment := row.Stripe.GetFragment(row.Stripe.GetShard(slot))
 			if fragment.Size > 0 && fragment.ID.Compare(from) >= 0 && !yield(fragment) {
+				return
+			}
+		}
+	}
+}
+
+// ScanGroup yields the stripes from the ID from, inclusive, to the end of its group.
+func (r *Reader) ScanGroup(from model.BlobID) iter.Seq[*Stripe] {
+	return func(yield func(*Stripe) bool) {
+		for _, value := range r.ScanRange(EncodeStripeKey(from), ComputePrefixEnd(encodeGroupPrefix(from.GetGroup()))) {
+			if row := r.decodeStripe(value); row == nil || !yield(row) {
+				return
+			}
+		}
+	}
+}
+
+// ScanDamagedStripes yields the stripes of TableDamagedStripe from the position from, inclusive.
+func (r *Reader) ScanDamagedStripes(from indexquery.DamagePosition) iter.Seq[*Stripe] {
+	first := TableDamagedStripe.EncodeOwnedBlobKey(uint64(from.Generation), from.Stripe)
+	return func(yield func(*Stripe) bool) {
+		for key := range r.ScanRange(first, ComputePrefixEnd(TableDamagedStripe.EncodePrefix())) {
+			if row := r.FindStripe(DecodeBlobID(key)); row != nil && !yield(row) {
 				return
 			}
 		}

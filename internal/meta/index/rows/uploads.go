@@ -68,6 +68,22 @@ func (r *Reader) ReadUpload(ref indexcmd.UploadRef) *Upload {
 	return DecodeRecord[Upload](r, value)
 }
 
+// MeasureStagedBlob returns the bytes with which a blob counts until a part names it. Every new blob is sealed.
+func MeasureStagedBlob(blob model.BlobRef) int64 {
+	return int64(model.ComputeContentSize(int(blob.Size)))
+}
+
+// MeasureUpload returns the bytes of the parts and the staged blobs of an upload.
+func (r *Reader) MeasureUpload(id model.UploadID) (byteCount int64) {
+	for _, value := range r.ScanPrefix(TablePart.EncodeNumber(uint64(id))) {
+		byteCount += DecodeRecord[model.Part](r, value).Size
+	}
+	for key, value := range r.ScanPrefix(TableStaged.EncodeNumber(uint64(id))) {
+		byteCount += MeasureStagedBlob(r.DecodeBlob(key, value))
+	}
+	return byteCount
+}
+
 // FindUpload fails unless the upload and its bucket exist.
 func (s *State) FindUpload(reader *Reader, ref indexcmd.UploadRef) (*Upload, error) {
 	if _, err := s.FindBucket(ref.Target.Bucket); err != nil {

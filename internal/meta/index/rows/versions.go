@@ -22,7 +22,12 @@ type Version struct {
 // Encode returns the value of the row.
 func (v *Version) Encode() []byte {
 	const typicalRowSize = 128
-	return v.AppendManifest(binary.AppendUvarint(make([]byte, 0, typicalRowSize), uint64(v.WrittenIndex)))
+	return v.AppendValue(make([]byte, 0, typicalRowSize))
+}
+
+// AppendValue appends the result of Encode to value.
+func (v *Version) AppendValue(value []byte) []byte {
+	return v.AppendManifest(binary.AppendUvarint(value, uint64(v.WrittenIndex)))
 }
 
 // DecodeVersion returns nil if value is nil.
@@ -30,12 +35,21 @@ func (r *Reader) DecodeVersion(key string, value []byte, source Table) *Version 
 	if value == nil {
 		return nil
 	}
+	row := new(Version)
+	r.DecodeVersionInto(row, key, value, source, (*model.Object).DecodeManifest)
+	return row
+}
+
+// ManifestDecoder is one of the decoding methods of model.Object.
+type ManifestDecoder func(object *model.Object, key string, manifest []byte) error
+
+// DecodeVersionInto overwrites row with the fields that decode reads.
+func (r *Reader) DecodeVersionInto(row *Version, key string, value []byte, source Table, decode ManifestDecoder) {
 	writtenIndex, manifest := r.DecodeUvarint(value)
-	row := &Version{WrittenIndex: model.LogIndex(writtenIndex), IsCurrent: source == TableCurrent}
-	if err := row.DecodeManifest(key, manifest); err != nil {
+	row.WrittenIndex, row.IsCurrent = model.LogIndex(writtenIndex), source == TableCurrent
+	if err := decode(&row.Object, key, manifest); err != nil {
 		r.RecordError(fmt.Errorf("decode a version of key %q: %w", key, err))
 	}
-	return row
 }
 
 // DecodeSummary decodes the fields of a version that a listing shows.

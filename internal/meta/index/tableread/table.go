@@ -3,6 +3,7 @@ package tableread
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,6 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/meta/index/textpack"
 )
 
 // bloomPolicy reads every Bloom filter, since a filter states its own parameters.
@@ -24,14 +27,17 @@ const bloomPolicy = bloom.FilterPolicy(0)
 
 // table is an open table file with its Bloom filter and the positions of its data blocks.
 type table struct {
-	// filter is nil in the last level.
+	// filter is nil in a table that release 0.4.0 or an earlier one wrote into the last level.
 	filter []byte
 	// All keys of the table begin with prefixSize equal bytes, which separators omits. The separator of a
-	// block is at least its last key, and at most the first key of the next block.
+	// block is at least its last key, and at most the first key of the next block. Each is packed.
 	prefixSize int
 	separators []byte
+	// heads has computeHead of every blocksPerHead-th separator. It spares a search most loads of separators.
+	heads []uint64
 	// boundaries has the start of each data block, and the end of the last one.
 	boundaries   []blockBoundary
+	deletions    rangeDeletions
 	checksumType block.ChecksumType
 	keySchema    *colblk.KeySchema
 
@@ -42,7 +48,21 @@ type table struct {
 
 type blockBoundary struct{ fileOffset, separatorOffset uint32 }
 
-const blockBoundaryBytes = 8
+// computeHead returns the first eight bytes of key. A key with a lower result is lower.
+func computeHead(key []byte) uint64 {
+	var head [8]byte
+	copy(head[:], key)
+	return binary.BigEndian.Uint64(head[:])
+}
+
+const (
+	blockBoundaryBytes = 8
+	// blocksPerHead keeps table.heads to a hundredth of the metadata.
+	blocksPerHead = 8
+	headBytes     = 8
+	// typicalSeparatorSize bytes are unpacked without an allocation.
+	typicalSeparatorSize = 128
+)
 
 // openTable takes the smallest and the largest key of the table at path.
 func openTable(options *pebble.Options, path string, smallest, largest []byte) (*table, error) {
@@ -78,8 +98,9 @@ func (t *table) readLayout(options *pebble.Options) (*sstable.Layout, error) {
 		return nil, err
 	}
 	t.checksumType = reader.BlockReader().ChecksumType()
-	layout, err := reader.Layout()
-	return layout, errors.Join(err, reader.Close())
+	layout, layoutErr := reader.Layout()
+	t.deletions, err = readRangeDeletions(reader)
+	return layout, errors.Join(layoutErr, err, reader.Close())
 }
 
 func (t *table) loadMetadata(options *pebble.Options) error {
@@ -111,7 +132,7 @@ func (t *table) loadMetadata(options *pebble.Options) error {
 			return err
 		}
 	}
-	t.separators = slices.Clone(t.separators)
+	t.separators, t.heads = slices.Clone(t.separators), slices.Clone(t.heads)
 	return nil
 }
 
@@ -130,7 +151,11 @@ func (t *table) addIndexBlock(content []byte, dataBlockCount int) error {
 		}
 		// The last block needs no separator, and its separator may lack the prefix.
 		if len(t.boundaries) < dataBlockCount {
-			t.separators = append(t.separators, entries.Separator()[t.prefixSize:]...)
+			separator := entries.Separator()[t.prefixSize:]
+			t.separators = textpack.AppendPacked(t.separators, separator, nil)
+			if (len(t.boundaries)-1)%blocksPerHead == 0 {
+				t.heads = append(t.heads, computeHead(separator))
+			}
 		}
 		t.boundaries = append(t.boundaries, blockBoundary{
 			fileOffset:      uint32(handle.Offset + handle.Length + block.TrailerLen),
@@ -141,23 +166,36 @@ func (t *table) addIndexBlock(content []byte, dataBlockCount int) error {
 }
 
 func (t *table) getMemoryBytes() int64 {
-	return int64(cap(t.filter) + cap(t.separators) + cap(t.boundaries)*blockBoundaryBytes)
+	return int64(cap(t.filter) + cap(t.separators) + cap(t.boundaries)*blockBoundaryBytes +
+		cap(t.heads)*headBytes + t.deletions.getMemoryBytes())
 }
 
 // findBlock returns the block that has the newest entry of key, if the table has one. key is within its bounds.
 func (t *table) findBlock(key []byte) block.Handle {
-	position := sort.Search(len(t.boundaries)-2, func(i int) bool {
-		separator := t.separators[t.boundaries[i].separatorOffset:t.boundaries[i+1].separatorOffset]
+	buffer := make([]byte, 0, typicalSeparatorSize)
+	keyHead := computeHead(key[t.prefixSize:])
+	lowerCount, _ := slices.BinarySearch(t.heads, keyHead)
+	firstHigher := sort.Search(len(t.heads), func(i int) bool { return t.heads[i] > keyHead })
+	first, last := max(0, (lowerCount-1)*blocksPerHead+1), min(firstHigher*blocksPerHead, len(t.boundaries)-2)
+	position := first + sort.Search(last-first, func(offset int) bool {
+		i := first + offset
+		packed := t.separators[t.boundaries[i].separatorOffset:t.boundaries[i+1].separatorOffset]
+		separator, _ := textpack.AppendText(buffer, packed, nil) // addIndexBlock has packed it.
 		return bytes.Compare(separator, key[t.prefixSize:]) >= 0
 	})
 	start, end := t.boundaries[position].fileOffset, t.boundaries[position+1].fileOffset
 	return block.Handle{Offset: uint64(start), Length: uint64(end - start - block.TrailerLen)}
 }
 
-// appendValue appends the value of key to buffer. A tombstone is found, and has an empty value.
+func (t *table) mayContain(key []byte) bool {
+	return len(t.boundaries) > 1 && (t.filter == nil || bloomPolicy.MayContain(pebble.TableFilter, t.filter, key))
+}
+
+// appendValue appends the value of key to buffer. A deleted key is found, and has an empty value.
 func (t *table) appendValue(buffer, key []byte) (extended []byte, isFound bool, err error) {
-	if len(t.boundaries) == 1 || (t.filter != nil && !bloomPolicy.MayContain(pebble.TableFilter, t.filter, key)) {
-		return buffer, false, nil
+	deletedBefore := t.deletions.findSequence(key)
+	if !t.mayContain(key) {
+		return buffer, deletedBefore != 0, nil
 	}
 	reader := blockReaders.Get().(*blockReader)
 	defer blockReaders.Put(reader)
@@ -172,8 +210,8 @@ func (t *table) appendValue(buffer, key []byte) (extended []byte, isFound bool, 
 		return buffer, false, err
 	}
 	entry := reader.entries.SeekGE(key, 0)
-	if entry == nil || !bytes.Equal(entry.K.UserKey, key) {
-		return buffer, false, nil
+	if entry == nil || !bytes.Equal(entry.K.UserKey, key) || entry.SeqNum() < deletedBefore {
+		return buffer, deletedBefore != 0, nil
 	}
 	switch kind := entry.Kind(); kind {
 	case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
@@ -211,8 +249,8 @@ type blockReader struct {
 	entries              colblk.DataBlockIter
 }
 
-// Pebble's decoders need 8-byte alignment, which Go gives to allocations of this size and larger.
-const minBufferBytes = 8 << 10
+// Pebble's decoders need 8-byte alignment, which Go gives to large allocations.
+const minBufferBytes = 32 << 10
 
 var blockReaders = sync.Pool{New: func() any {
 	return &blockReader{stored: make([]byte, minBufferBytes), decompressed: make([]byte, minBufferBytes)}

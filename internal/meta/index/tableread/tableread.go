@@ -6,11 +6,12 @@
 // its index blocks in memory, and reads a data block into a reused buffer. journal/table-reads.md has
 // the measurements.
 //
-// It sees no memtable and no range deletion, and needs Pebble's default comparer and key schema.
+// It sees no memtable, and needs Pebble's default comparer.
 package tableread
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,26 +27,45 @@ import (
 type Version struct {
 	// runs holds sequences of tables in key order. An earlier run has the newer entries of a key.
 	runs [][]tableRange
+	// IsPartial means that the context of LoadVersion ended before every table that fits was opened.
+	IsPartial bool
 }
 
 // tableRange has a nil table if that is not open.
 type tableRange struct {
-	smallest, largest []byte
-	table             *table
+	// end is exclusive.
+	smallest, end []byte
+	table         *table
+}
+
+// findRange returns the table of run whose bounds include key, or nil.
+func findRange(run []tableRange, key []byte) *tableRange {
+	position := sort.Search(len(run), func(i int) bool { return bytes.Compare(run[i].end, key) > 0 })
+	if position == len(run) || bytes.Compare(run[position].smallest, key) > 0 {
+		return nil
+	}
+	return &run[position]
+}
+
+// MayContain is false only if no table has an entry of key. It reads no file.
+func (v *Version) MayContain(key []byte) bool {
+	return slices.ContainsFunc(v.runs, func(run []tableRange) bool {
+		found := findRange(run, key)
+		return found != nil && (found.table == nil || found.table.mayContain(key))
+	})
 }
 
 // AppendValue appends the value of key to buffer, or nothing if the key is absent. It reports false if
 // a table is not open or cannot be read. The caller then asks Pebble, which also reports any corruption.
 func (v *Version) AppendValue(buffer, key []byte) (extended []byte, isKnown bool) {
 	for _, run := range v.runs {
-		position := sort.Search(len(run), func(i int) bool { return bytes.Compare(run[i].largest, key) >= 0 })
-		if position == len(run) || bytes.Compare(run[position].smallest, key) > 0 {
+		found := findRange(run, key)
+		if found == nil {
 			continue
-		}
-		if run[position].table == nil {
+		} else if found.table == nil {
 			return buffer, false
 		}
-		if extended, isFound, err := run[position].table.appendValue(buffer, key); isFound || err != nil {
+		if extended, isFound, err := found.table.appendValue(buffer, key); isFound || err != nil {
 			return extended, err == nil
 		}
 	}
@@ -89,16 +109,14 @@ func NewLoader(config Config) *Loader {
 func (l *Loader) GetMemoryBytes() int64 { return l.memoryBytes }
 
 // LoadVersion returns the database's current tables, of which it opens the new ones with workerCount
-// goroutines. A version that comes with an error is valid, but lacks some open tables.
-func (l *Loader) LoadVersion(workerCount int) (*Version, error) {
+// goroutines, from the upper levels down, until ctx ends. A version that comes with an error is valid, but lacks some
+// open tables.
+func (l *Loader) LoadVersion(ctx context.Context, workerCount int) (*Version, error) {
 	levels, err := l.config.Database.SSTables(pebble.WithKeyRangeFilter(l.config.LowerBound, l.config.UpperBound))
 	if err != nil {
 		return nil, err
 	}
-	// The tables of level 0 overlap, and Pebble lists them from the oldest to the newest.
-	runs := slices.Collect(slices.Chunk(levels[0], 1))
-	slices.Reverse(runs)
-	runs = append(runs, levels[1:]...)
+	runs := append(groupOverlappingTables(levels[0]), levels[1:]...)
 	closeErr := l.retainTables(runs)
 
 	version := &Version{}
@@ -109,14 +127,50 @@ func (l *Loader) LoadVersion(workerCount int) (*Version, error) {
 		for i := range descriptions {
 			description := &descriptions[i]
 			opened, isDue := l.findTable(description, position == len(runs)-1)
-			run[i] = tableRange{description.Smallest.UserKey, description.Largest.UserKey, opened}
-			if isDue {
+			run[i] = tableRange{description.Smallest.UserKey, computeEnd(description), opened}
+			if isDue && ctx.Err() != nil {
+				version.IsPartial = true
+			} else if isDue {
 				workers.Go(func() error { return l.openTable(description, &run[i]) })
 			}
 		}
-		version.runs = append(version.runs, run)
+		if len(run) > 0 {
+			version.runs = append(version.runs, run)
+		}
 	}
 	return version, errors.Join(closeErr, workers.Wait())
+}
+
+// computeEnd returns the first key after a table. One that ends with a range deletion has that as its largest key.
+func computeEnd(description *pebble.SSTableInfo) []byte {
+	if description.Largest.IsExclusiveSentinel() {
+		return description.Largest.UserKey
+	}
+	return append(slices.Clip(description.Largest.UserKey), 0)
+}
+
+// groupOverlappingTables returns the tables of level 0 as runs. Pebble lists them from the oldest to the newest.
+func groupOverlappingTables(descriptions []pebble.SSTableInfo) (runs [][]pebble.SSTableInfo) {
+	for _, description := range slices.Backward(descriptions) {
+		overlaps := func(other pebble.SSTableInfo) bool {
+			return bytes.Compare(other.Smallest.UserKey, description.Largest.UserKey) <= 0 &&
+				bytes.Compare(description.Smallest.UserKey, other.Largest.UserKey) <= 0
+		}
+		depth := len(runs)
+		for depth > 0 && !slices.ContainsFunc(runs[depth-1], overlaps) {
+			depth--
+		}
+		if depth == len(runs) {
+			runs = append(runs, nil)
+		}
+		runs[depth] = append(runs[depth], description)
+	}
+	for _, run := range runs {
+		slices.SortFunc(run, func(a, b pebble.SSTableInfo) int {
+			return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey)
+		})
+	}
+	return runs
 }
 
 // retainTables closes the replaced tables, and replaces those that runs lacks.
@@ -159,7 +213,7 @@ func (l *Loader) findTable(description *pebble.SSTableInfo, isLastLevel bool) (o
 
 func (l *Loader) openTable(description *pebble.SSTableInfo, target *tableRange) (err error) {
 	path := l.config.Options.FS.PathJoin(l.config.Directory, fmt.Sprintf("%s.sst", description.BackingSSTNum))
-	target.table, err = openTable(l.config.Options, path, target.smallest, target.largest)
+	target.table, err = openTable(l.config.Options, path, target.smallest, description.Largest.UserKey)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.tables[description.FileNum] = target.table

@@ -1,6 +1,7 @@
 package tableread
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -43,7 +44,7 @@ func newTestLoader(t *testing.T) (*pebble.DB, *Loader) {
 
 func loadFlushedVersion(t *testing.T, loader *Loader) *Version {
 	require.NoError(t, loader.config.Database.Flush())
-	version, err := loader.LoadVersion(4)
+	version, err := loader.LoadVersion(t.Context(), 4)
 	require.NoError(t, err)
 	return version
 }
@@ -64,6 +65,17 @@ func TestVersionHasTheNewestFlushedValueOfEachKey(t *testing.T) {
 				values[number] = strings.Repeat(fmt.Sprint(random.Uint64()), 1+random.IntN(1<<random.IntN(10)))
 				require.NoError(t, database.Set(formatKey(number), []byte(values[number]), nil))
 			}
+			if random.IntN(300) == 0 {
+				start, end := formatKey(number), formatKey(number+random.IntN(100))
+				for other := range values {
+					if key := string(formatKey(other)); key >= string(start) && key < string(end) {
+						values[other] = ""
+					}
+				}
+				if string(start) < string(end) {
+					require.NoError(t, database.DeleteRange(start, end, nil))
+				}
+			}
 			// A snapshot keeps the older entries of a key in its table.
 			if round > roundCount/2 && random.IntN(20) == 0 {
 				snapshot := database.NewSnapshot()
@@ -79,6 +91,7 @@ func TestVersionHasTheNewestFlushedValueOfEachKey(t *testing.T) {
 				require.Equal(t, expected, string(value), "key %d in round %d", number, round)
 				knownCount++
 			}
+			require.True(t, expected == "" || version.MayContain(formatKey(number)), "key %d", number)
 		}
 	}
 	// A compaction may remove a table before it is opened.
@@ -128,4 +141,21 @@ func TestKeyOfUnreadableTableIsUnknown(t *testing.T) {
 			require.False(t, isKnown)
 		})
 	}
+}
+
+func TestInterruptedLoadIsContinuedByTheNextOne(t *testing.T) {
+	database, loader := newTestLoader(t)
+	require.NoError(t, database.Set(formatKey(1), []byte("value"), nil))
+	require.NoError(t, database.Flush())
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	version, err := loader.LoadVersion(ctx, 1)
+	require.NoError(t, err)
+	_, isKnown := version.AppendValue(nil, formatKey(1))
+	require.True(t, version.IsPartial && !isKnown && version.MayContain(formatKey(1)))
+
+	version = loadFlushedVersion(t, loader)
+	value, _ := version.AppendValue(nil, formatKey(1))
+	require.False(t, version.IsPartial)
+	require.Equal(t, "value", string(value))
 }

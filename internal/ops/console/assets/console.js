@@ -1,10 +1,10 @@
 // @ts-check
 // Polls the status and renders it: first what clients experience, then what is at risk, then what to do.
-import { renderFleet } from "./fleet.js";
+import { renderFleet, renderZones } from "./fleet.js";
 import { pollBuckets } from "./objects.js";
 import {
   createElement, createNote, createRows, fetchJSON, formatBytes, formatCount, formatDuration, formatError, formatNumber,
-  setChildren, setFill,
+  setChildren, setFill, sumValues,
 } from "./view.js";
 
 /**
@@ -17,18 +17,24 @@ import {
  * @typedef {{problem: string, remedy: string, command?: string}} Advice
  * @typedef {{name: string, up: boolean, lag_seconds: number, pending_changes: number, failed_changes: number,
  *   hold_reason: string, scan: {done: number, objects: number} | null}} Mirror
+ * @typedef {{name: string, backlog: number, lag_seconds: number, last_error: string, loss: object | null}} EventDestination
+ * @typedef {{access_key_id: string, requests_per_second: number, received_bytes_per_second: number,
+ *   sent_bytes_per_second: number}} KeyTraffic
+ * @typedef {{name: string, up: boolean, zone: string, traffic: Traffic, busiest_keys?: KeyTraffic[]}} Gateway
  * @typedef {{leader: string, safety: string, clients: {reads: Service, writes: Service}, advice: Advice[],
- *   meta_nodes: {name: string, role: string, up: boolean, lag_entries: number}[]}} Outage
+ *   meta_nodes: {name: string, role: string, up: boolean, zone?: string, lag_entries: number}[]}} Outage
  * @typedef {Outage & {epoch: number, replicas: number, traffic: Traffic, leader_is_new: boolean,
- *   space: import("./fleet.js").Space, mirrors: Mirror[] | null,
+ *   space: import("./fleet.js").Space, mirrors: Mirror[] | null, event_destinations: EventDestination[] | null,
  *   failures_tolerated: {data_nodes: number, meta_nodes: number},
  *   domain_losses?: {domain: string, tolerated: boolean, reason: string}[],
+ *   erasure_coding?: {code: string, obstacle: string, coded_fraction: number, queued_blobs: number},
+ *   stripe_groups?: {total: number, incomplete: number, unreadable: number},
  *   partitions: {total: number, by_copy_count: number[], under_spread: number},
  *   spread: {fullest_node: string, max_bytes_ratio: number, emptiest_node: string, min_bytes_ratio: number,
  *     correction: string, failure_domain: string, verified_domain_count: number},
  *   movement: {state: string, total_vnodes: number, planned_vnodes: number, running_vnodes: number,
  *     repair_vnodes: number, remaining_bytes: number, bytes_per_second: number, remaining_seconds: number},
- *   data_nodes: import("./fleet.js").DataNode[], gateways: {name: string, up: boolean, traffic: Traffic}[]}} Status
+ *   data_nodes: import("./fleet.js").DataNode[], gateways: Gateway[]}} Status
  */
 
 const pollIntervalMilliseconds = 1000;
@@ -36,8 +42,11 @@ const pollIntervalMilliseconds = 1000;
 const minPollDelayMilliseconds = 500;
 const statusLifetimeMilliseconds = 3000;
 const historyLength = 60;
+const maxKeyCount = 10;
 /** The threshold of the alert PhotostoreMirrorBehind. */
 const maxMirrorLagSeconds = 60;
+/** The threshold of the alert PhotostoreEventsBehind. */
+const maxEventLagSeconds = 60;
 
 /** @type {Record<string, string>} */
 const movementHeadlines = { settled: "Settled", idle: "Nothing is moving", moving: "Moving", paused: "Paused", blocked: "Blocked" };
@@ -57,14 +66,27 @@ const createHeadline = (text, state = "") => createElement("p", { class: "headli
 /** @type {(service: Service) => HTMLElement[]} */
 const describeService = ({ state, reason }) => [createHeadline(state.toUpperCase(), state), createNote(reason)];
 
+/** @type {(status: Status) => string[]} */
+function describeCoding({ erasure_coding: coding, stripe_groups: groups }) {
+  if (!coding) return [];
+  return [
+    `About ${Math.round(100 * coding.coded_fraction)}% of the bytes are erasure-coded${coding.code && ` with ${coding.code}`}` +
+      (coding.queued_blobs > 0 ? `, ${formatCount(coding.queued_blobs, "blob")} queued` : ""),
+    coding.obstacle && `Coding waits: ${coding.obstacle}`,
+    groups && groups.incomplete > 0 ? `${formatNumber(groups.incomplete)} of ${formatCount(groups.total, "stripe group")} without all fragments` : "",
+  ].filter(Boolean);
+}
+
 /** @type {(status: Status) => void} */
-function renderSafety({ safety, replicas, partitions, spread, failures_tolerated: tolerated, domain_losses: losses }) {
+function renderSafety(status) {
+  const { safety, replicas, partitions, spread, failures_tolerated: tolerated, domain_losses: losses } = status;
   const copyNotes = partitions.by_copy_count.slice(0, replicas).flatMap((count, copyCount) =>
     (count > 0 ? [`${formatCount(count, "partition")} with ${copyCount} of ${replicas} verified copies`] : []));
   const notes = [
-    ...(copyNotes.length > 0 ? copyNotes : [`Every object has ${replicas} verified copies`]),
+    ...(copyNotes.length > 0 ? copyNotes : [`Every ${status.erasure_coding ? "replicated " : ""}object has ${replicas} verified copies`]),
     spread.failure_domain && `Each is in at least ${formatCount(spread.verified_domain_count, spread.failure_domain)}` +
       (partitions.under_spread > 0 ? ", which is too few" : ""),
+    ...describeCoding(status),
     `Can lose ${formatCount(tolerated.data_nodes, "more data node")}, ${formatCount(tolerated.meta_nodes, "Raft member")}`,
     ...(losses ?? []).map(({ domain, reason }) => (reason ? `Cannot lose a ${domain}: ${reason}` : `Can lose a ${domain}`)),
   ];
@@ -136,6 +158,35 @@ function renderMirrors(mirrors) {
   })));
 }
 
+/** Returns the state that colors a destination's row, and its text. @type {(destination: EventDestination) => string[]} */
+function describeEventDestination({ loss, last_error: lastError, lag_seconds: lagSeconds }) {
+  if (loss) return ["down", "events lost"];
+  if (lastError) return ["degraded", "failing"];
+  return lagSeconds > maxEventLagSeconds ? ["degraded", "behind"] : ["", "delivering"];
+}
+
+/** @type {(destinations: EventDestination[]) => void} */
+function renderEventDestinations(destinations) {
+  document.getElementById("event-section")?.toggleAttribute("hidden", destinations.length === 0);
+  setChildren("events", ...createRows(["Name", "State", "Lag", "Backlog"], destinations.map((destination) => {
+    const [state, text] = describeEventDestination(destination);
+    return { state, cells: [destination.name, text, formatDuration(destination.lag_seconds), formatNumber(destination.backlog)] };
+  })));
+}
+
+/** Adds up the keys that the gateways report. @type {(gateways: Gateway[]) => void} */
+function renderBusiestKeys(gateways) {
+  const reportsByKey = Map.groupBy(gateways.flatMap((gateway) => gateway.busiest_keys ?? []), (key) => key.access_key_id);
+  const keys = [...reportsByKey].map(([id, reports]) => ({
+    id,
+    requestRate: sumValues(reports, (report) => report.requests_per_second),
+    byteRate: sumValues(reports, (report) => report.received_bytes_per_second + report.sent_bytes_per_second),
+  })).sort((a, b) => b.requestRate - a.requestRate).slice(0, maxKeyCount);
+  document.getElementById("key-section")?.toggleAttribute("hidden", keys.length === 0);
+  setChildren("keys", ...createRows(["Key", "Requests/s", "Bytes/s"], keys.map((key) =>
+    ({ cells: [key.id, formatNumber(key.requestRate), formatBytes(key.byteRate)] }))));
+}
+
 /** The title names the most serious state. @type {(status: Outage) => string} */
 function formatTitle({ clients: { reads, writes }, safety }) {
   if (reads.state === writes.state && reads.state !== "working") return reads.state.toUpperCase();
@@ -185,7 +236,10 @@ function renderStatus(status) {
     ? { cells: [name, ...[reads.per_second, reads.p99_ms, writes.per_second, writes.p99_ms].map(formatNumber)] }
     : { state: absentState, cells: [name, absentState] }));
   setChildren("gateways", ...createRows(["Name", "Reads/s", "p99 ms", "Writes/s", "p99 ms"], gatewayRows));
+  renderZones(status.data_nodes, status.meta_nodes, status.gateways);
+  renderBusiestKeys(status.gateways);
   renderMirrors(status.mirrors ?? []);
+  renderEventDestinations(status.event_destinations ?? []);
 }
 
 /** @type {(reason: string, advice: Advice) => void} */

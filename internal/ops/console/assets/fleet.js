@@ -1,7 +1,7 @@
 // @ts-check
 // The data nodes: a picture with one row for each rack and one cell for each node, and a table.
 import {
-  createElement, createNote, createRows, formatBytes, formatCount, formatNumber, getElement, setChildren, setFill,
+  createElement, createNote, createRows, formatBytes, formatCount, formatNumber, getElement, setChildren, setFill, sumValues,
 } from "./view.js";
 
 /**
@@ -23,23 +23,20 @@ const filterInput = /** @type {HTMLInputElement} */ (getElement("node-filter"));
 let currentNodes = [];
 let selectedID = 0;
 
-/** @type {(nodes: DataNode[], getValue: (node: DataNode) => number) => number} */
-const sumNodes = (nodes, getValue) => nodes.reduce((total, node) => total + getValue(node), 0);
-
 /** A node that is full has no usable bytes, whatever its reserve. @type {(node: DataNode) => number} */
 const getFreeBytes = (node) => (node.state === "full" ? 0 : node.free_bytes);
 
 /** @type {(nodes: DataNode[]) => number} */
 function computeFill(nodes) {
-  const capacityBytes = sumNodes(nodes, (node) => node.capacity_bytes);
-  return capacityBytes > 0 ? 1 - sumNodes(nodes, getFreeBytes) / capacityBytes : 0;
+  const capacityBytes = sumValues(nodes, (node) => node.capacity_bytes);
+  return capacityBytes > 0 ? 1 - sumValues(nodes, getFreeBytes) / capacityBytes : 0;
 }
 
 /** Describes the space of those nodes that are running and keep a share. @type {(nodes: DataNode[]) => string} */
 function formatSpace(nodes) {
   const members = nodes.filter((node) => node.usage_known && ["up", "slow", "full"].includes(node.state));
   if (members.length === 0) return "no usable disk";
-  return `${formatNumber(100 * computeFill(members))}% full, ${formatBytes(sumNodes(members, getFreeBytes))} free`;
+  return `${formatNumber(100 * computeFill(members))}% full, ${formatBytes(sumValues(members, getFreeBytes))} free`;
 }
 
 /** @type {(node: DataNode) => string} */
@@ -126,9 +123,29 @@ export function renderFleet(nodes, space) {
   const holders = nodes.filter((node) => node.vnodes + node.retained_vnodes > 0);
   const qualifier = holders.every((node) => node.usage_known) ? "" : "at least ";
   setChildren("fleet-totals", `${formatCount(nodes.length, "node")} in ${formatCount(racks.size, "failure domain")} · ` +
-    `${qualifier}${formatBytes(sumNodes(holders, (node) => node.bytes))} in replicas · ${formatUsableSpace(space)}`);
+    `${qualifier}${formatBytes(sumValues(holders, (node) => node.bytes))} stored · ${formatUsableSpace(space)}`);
   renderSelection();
   renderTable();
+}
+
+/** A member or gateway that is down has no known zone. @typedef {{up: boolean, zone?: string}} ZonedProcess */
+
+/** @type {(nodes: DataNode[], members: ZonedProcess[], gateways: ZonedProcess[]) => void} */
+export function renderZones(nodes, members, gateways) {
+  const expectedNodes = nodes.filter((node) => !["retired", "replaced"].includes(node.state));
+  const zones = new Set([...expectedNodes, ...members, ...gateways].flatMap(({ zone }) => zone || []));
+  getElement("zone-section").toggleAttribute("hidden", zones.size === 0);
+  setChildren("zones", ...createRows(["Zone", "Data", "Raft", "Gateways", "Stored"], [...zones].sort(compareNames).map((zone) => {
+    const zoneNodes = expectedNodes.filter((node) => node.zone === zone);
+    const upCount = zoneNodes.filter((node) => !["down", "dead"].includes(node.state)).length;
+    const processCounts = [members, gateways].map((processes) =>
+      formatNumber(processes.filter((process) => process.up && process.zone === zone).length));
+    const storedText = zoneNodes.every((node) => node.usage_known) ? formatBytes(sumValues(zoneNodes, (node) => node.bytes)) : "unknown";
+    return {
+      state: upCount === zoneNodes.length ? "" : (upCount === 0 ? "down" : "degraded"),
+      cells: [zone, `${formatNumber(upCount)} of ${formatNumber(zoneNodes.length)}`, ...processCounts, storedText],
+    };
+  })));
 }
 
 filterInput.oninput = renderTable;

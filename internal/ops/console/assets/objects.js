@@ -8,8 +8,9 @@ import {
  * The fields of indexquery.BucketUsage and fsck.Location that the page shows.
  * @typedef {{name: string, objects: number, bytes: number, noncurrent_bytes: number}} Bucket
  * @typedef {{node: string, zone: string, rack: string, host: string, state: string}} Copy
+ * @typedef {{code: string, fragments: number, intact_fragments: number, required_fragments: number}} Stripe
  * @typedef {{size: number, modified_at: string, replicas: number, intact_copies: number, verified: boolean,
- *   blobs: {copies: Copy[]}[]}} ObjectLocation
+ *   weakest_stripe?: Stripe, blobs: {copies: Copy[]}[]}} ObjectLocation
  */
 
 const pollIntervalMilliseconds = 5000;
@@ -33,7 +34,9 @@ export async function pollBuckets() {
 }
 
 /** @type {(location: ObjectLocation) => HTMLElement[]} */
-function describeLocation({ size, modified_at: modifiedAt, replicas, intact_copies: intactCount, verified, blobs }) {
+function describeLocation({
+  size, modified_at: modifiedAt, replicas, intact_copies: intactCount, weakest_stripe: stripe, verified, blobs,
+}) {
   const details = `${formatBytes(size)}, written ${new Date(modifiedAt).toLocaleString()}`;
   if (blobs.length === 0) return [createNote(`${details}. It is empty, so only the index holds it.`)];
   const groups = Map.groupBy(blobs.flatMap(({ copies }) => copies), ({ node, state }) => `${state} ${node}`);
@@ -41,8 +44,11 @@ function describeLocation({ size, modified_at: modifiedAt, replicas, intact_copi
     const { node, zone, rack, host, state } = copies[0];
     return { state: state === "intact" ? "" : "down", cells: [node, zone || "–", rack || "–", host || "–", formatNumber(copies.length), state] };
   });
+  const summary = stripe
+    ? `Erasure-coded with ${stripe.code}: ${stripe.intact_fragments} of ${stripe.fragments} fragments are intact, and any ${stripe.required_fragments} suffice`
+    : `${intactCount} of ${replicas} copies are intact`;
   return [
-    createElement("p", {}, createElement("strong", {}, `${intactCount} of ${replicas} copies are intact`)),
+    createElement("p", {}, createElement("strong", {}, summary)),
     createNote(`${details}. Checked at ${new Date().toLocaleTimeString()}, ${verified ? "byte for byte" : "without reading the bytes"}.`),
     createElement("table", { class: "cards" }, ...createRows(["Node", "Zone", "Rack", "Host", "Blobs", "Copy"], rows)),
   ];

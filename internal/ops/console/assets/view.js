@@ -67,6 +67,9 @@ export async function fetchJSON(path) {
   return response.json();
 }
 
+/** @type {<Item>(items: Item[], getValue: (item: Item) => number) => number} */
+export const sumValues = (items, getValue) => items.reduce((total, item) => total + getValue(item), 0);
+
 /** @type {(error: unknown) => string} */
 export const formatError = (error) => (error instanceof Error ? error.message : String(error));
 

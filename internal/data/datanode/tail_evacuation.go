@@ -1,0 +1,80 @@
+package datanode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+
+	"golang.org/x/time/rate"
+
+	"photostore/internal/base/wait"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/data/logtail"
+)
+
+var errLogDirectoryFull = errors.New("the SSD has no space for the tail file")
+
+// FindEvacuationCause returns why a tail file should leave its log directory, or nil.
+func FindEvacuationCause(status logtail.Status) error {
+	if status.LacksSpace {
+		return cmp.Or(findTailFailure(status), errLogDirectoryFull)
+	}
+	return findTailFailure(status)
+}
+
+// PermitsEvacuation reports whether the outcome of a heartbeat shows that nobody needs what an evacuation gives up.
+// Until then the SSD may return, and a restore or a cold start may depend on its file.
+//
+// A leader whose term is confirmed has every entry, and needs no former tail file. One that waits for a cold start has
+// the entries too, as far as anyone can tell, but needs the file's ID.
+func PermitsEvacuation(status logtail.Status, heartbeatErr error) bool {
+	return heartbeatErr == nil || strings.Contains(heartbeatErr.Error(), wire.WriteQuorumReason) ||
+		(status.ID != 0 && strings.Contains(heartbeatErr.Error(), wire.RollbackCheckReason))
+}
+
+// observeHeartbeat does not wait for a disk.
+func (s *tailServer) observeHeartbeat(err error) {
+	file := s.file.Load()
+	if status := file.GetStatus(); file.isInLogDirectory && FindEvacuationCause(status) != nil &&
+		PermitsEvacuation(status, err) {
+		select {
+		case s.evacuationRequests <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// evacuateFile replaces file by one on the data disk when observeHeartbeat requests it. It returns nil when ctx ends.
+func (s *tailServer) evacuateFile(ctx context.Context, file *tailFile) *tailFile {
+	errorLog := rate.Sometimes{Interval: errorLogInterval}
+	// cause stays set after a failed attempt, because file answers nothing more.
+	var cause error
+	for {
+		if cause == nil {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-s.evacuationRequests:
+			}
+		}
+		// The delay also keeps a pause of the process from being taken for a hung SSD.
+		if (cause != nil || file.GetStatus().Failure == nil) && wait.Sleep(ctx, sampleInterval) != nil {
+			return nil
+		}
+		if s.node.store.GetUsage().Failure != nil {
+			continue
+		}
+		if cause = cmp.Or(cause, FindEvacuationCause(file.GetStatus())); cause == nil {
+			continue
+		}
+		next, err := file.Evacuate(s.diskOptions)
+		if err == nil {
+			s.node.logger.Error("the recovery log's tail file has moved from --log-dir to the data disk; "+
+				"restart the node when the SSD works", "cause", cause)
+			s.setFile(tailFile{Tail: next, logDirectoryError: cause})
+			return s.file.Load()
+		}
+		errorLog.Do(func() { s.node.logger.Error("cannot move the tail file to the data disk", "error", err) })
+	}
+}

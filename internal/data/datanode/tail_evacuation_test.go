@@ -1,0 +1,157 @@
+package datanode
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/data/blobstore"
+	"photostore/internal/data/diskqueue"
+)
+
+var (
+	errNoLeader      = errors.New("no leader")
+	errNoWriteQuorum = errors.New(wire.WriteQuorumReason)
+	errColdStart     = errors.New(wire.RollbackCheckReason)
+)
+
+// ssdHost runs the tail server of a node whose SSD can fail.
+type ssdHost struct {
+	*testing.T
+	files vfs.FS
+	// injectError, unless nil, sees each request to the SSD.
+	injectError atomic.Pointer[func(errorfs.Op) error]
+	tail        *tailServer
+	stop        func()
+}
+
+func startSSDHost(t *testing.T) *ssdHost {
+	h := &ssdHost{T: t, stop: func() {}}
+	h.files = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if inject := h.injectError.Load(); inject != nil && strings.HasPrefix(operation.Path, "/ssd") {
+			return (*inject)(operation)
+		}
+		return nil
+	}))
+	h.restart()
+	t.Cleanup(func() { h.stop() })
+	require.NoError(t, h.seal(1))
+	return h
+}
+
+func (h *ssdHost) restart() {
+	h.stop()
+	n := &node{logger: slog.New(slog.DiscardHandler), queue: diskqueue.New()}
+	var err error
+	n.store, err = blobstore.Open(blobstore.Options{FS: h.files, Directory: "/data"})
+	require.NoError(h, err)
+	closeTail, err := n.openTail(&Config{FS: h.files, Directory: "/data", Log: LogConfig{Directory: "/ssd"}})
+	require.NoError(h, err)
+	ctx, cancel := context.WithCancel(h.Context())
+	var background sync.WaitGroup
+	background.Go(func() { n.tail.run(ctx) })
+	synctest.Wait()
+	h.tail, h.stop = n.tail, func() {
+		cancel()
+		background.Wait()
+		require.NoError(h, errors.Join(closeTail(), n.store.Close()))
+	}
+}
+
+func (h *ssdHost) failSSD() { h.injectError.Store(new(func(errorfs.Op) error { return syscall.EIO })) }
+
+func (h *ssdHost) seal(epoch recoverylog.Epoch) error {
+	_, err := callTail(h.Context(), h.tail, 7, &wire.SealTailRequest{Cluster: 7, Epoch: epoch}, (*tailFile).Seal)
+	return err
+}
+
+// sendHeartbeat waits for the effect of a heartbeat that ends with err.
+func (h *ssdHost) sendHeartbeat(err error) (report wire.NodeReport) {
+	h.tail.observeHeartbeat(err)
+	time.Sleep(2 * sampleInterval)
+	h.tail.addReport(&report)
+	return report
+}
+
+func TestTailLeavesAFailedOrHungSSDAndReturnsAtTheNextStart(t *testing.T) {
+	for _, hangs := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			h, gate := startSSDHost(t), make(chan struct{})
+			id := h.sendHeartbeat(nil).Tail.ID
+			if h.failSSD(); hangs {
+				h.injectError.Store(new(func(operation errorfs.Op) error {
+					if operation.Kind == errorfs.OpFileSyncData { // The page cache answers everything else.
+						<-gate
+					}
+					return nil
+				}))
+			}
+			time.Sleep(hungDuration + sampleInterval)
+			require.NotEmpty(t, h.sendHeartbeat(errNoLeader).Tail.Error, "a restore may need the frames")
+
+			report := h.sendHeartbeat(errColdStart).Tail
+			require.Equal(t, []any{id, "", false}, []any{report.ID, report.Error, report.HasLogDirectory})
+			require.NotEmpty(t, report.LogDirectoryError)
+			require.NoError(t, h.seal(2))
+			require.ErrorContains(t, h.tail.eraseFrames(t.Context()), "--log-dir may hold frames")
+
+			h.failSSD()
+			close(gate)
+			h.restart()
+			require.NoError(t, h.seal(3))
+			h.injectError.Store(nil)
+			h.restart()
+			report = h.sendHeartbeat(nil).Tail
+			require.Equal(t, []any{id, recoverylog.Epoch(3), true},
+				[]any{report.ID, report.PromisedEpoch, report.HasLogDirectory})
+			require.NoError(t, h.tail.eraseFrames(t.Context()))
+		})
+	}
+}
+
+func TestTailThatIsUnreadableAtTheStartIsGivenUpOnlyForAConfirmedLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := startSSDHost(t)
+		id := h.sendHeartbeat(nil).Tail.ID
+		h.failSSD()
+		h.restart()
+		require.Zero(t, h.sendHeartbeat(errColdStart).Tail.ID)
+		h.injectError.Store(nil)
+		h.restart()
+		require.Equal(t, id, h.sendHeartbeat(nil).Tail.ID)
+
+		h.failSSD()
+		h.restart()
+		newID := h.sendHeartbeat(errNoWriteQuorum).Tail.ID
+		require.NotContains(t, []recoverylog.TailID{0, id}, newID)
+		h.injectError.Store(nil)
+		h.restart()
+		require.Equal(t, newID, h.sendHeartbeat(nil).Tail.ID)
+	})
+}
+
+func TestTailLeavesAnSSDWithoutSpaceForARecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := startSSDHost(t)
+		h.injectError.Store(new(func(operation errorfs.Op) error {
+			return map[errorfs.OpKind]error{errorfs.OpFileWriteAt: syscall.ENOSPC}[operation.Kind]
+		}))
+		require.True(t, h.sendHeartbeat(nil).Tail.HasLogDirectory)
+		require.Error(t, h.seal(2))
+		require.Contains(t, h.sendHeartbeat(nil).Tail.LogDirectoryError, "no space")
+		require.NoError(t, h.seal(2))
+	})
+}
