@@ -18,8 +18,10 @@ const (
 	Format4 Format = 4
 	// Format5 is the format of release 0.5.0.
 	Format5 Format = 5
+	// Format6 is the format of release 0.6.0.
+	Format6 Format = 6
 	// NewestFormat is the format of a new cluster.
-	NewestFormat = Format5
+	NewestFormat = Format6
 	// OldestServedFormat is that of the oldest release that can run beside this one. Clients refuse a state below it,
 	// and a leader raises such an index first. Only stored data and replayed logs have an earlier format.
 	OldestServedFormat = Format4
