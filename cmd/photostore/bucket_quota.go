@@ -36,8 +36,8 @@ func (c *bucketQuotaCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if client.GetState().Format < model.Format5 {
-		return errors.New("quotas need format 5; `photostore upgrade` shows what the upgrade waits for")
+	if client.GetState().Format < model.Format6 {
+		return errors.New("quotas need format 6; `photostore upgrade` shows what the upgrade waits for")
 	}
 	if c.Size != nil || c.Objects != nil {
 		update := &indexcmd.UpdateBucket{Bucket: bucket.ID, QuotaBytes: (*int64)(c.Size), QuotaObjects: c.Objects}

@@ -30,9 +30,9 @@ func (c *coldScanCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if state.Format < model.Format5 {
+	if state.Format < model.Format6 {
 		return fmt.Errorf("the cluster has format %d, and storage classes need %d: finish the upgrade first",
-			state.Format, model.Format5)
+			state.Format, model.Format6)
 	}
 	requestScan := func() (*wire.ScanLifecycleResponse, error) {
 		return metaclient.CallLeader(ctx, client, wire.MethodScanLifecycle,

@@ -30,7 +30,7 @@ func (c *keyLimitCommand) Run(ctx context.Context) error {
 	}
 	defer client.Close()
 	update := &indexcmd.UpdateAccessKey{ID: c.ID, RequestsPerSecond: c.Requests, BytesPerSecond: (*int64)(c.Bandwidth)}
-	if err := commitInFormat5(ctx, client, indexcmd.Command{UpdateAccessKey: update}); err != nil {
+	if err := commitInFormat6(ctx, client, indexcmd.Command{UpdateAccessKey: update}); err != nil {
 		return err
 	}
 	key, err := findKey(ctx, client, c.ID)
@@ -44,15 +44,15 @@ func (c *keyLimitCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// commitInFormat5 commits a command that release 0.4.0 would refuse or misread.
-func commitInFormat5(ctx context.Context, client *metaclient.Client, command indexcmd.Command) error {
+// commitInFormat6 commits a command that release 0.5.0 would refuse or misread.
+func commitInFormat6(ctx context.Context, client *metaclient.Client, command indexcmd.Command) error {
 	state, err := client.RefreshState(ctx)
 	if err != nil {
 		return err
 	}
-	if state.Format < model.Format5 {
+	if state.Format < model.Format6 {
 		return fmt.Errorf("the cluster has format %d, and this command needs format %d; finish the upgrade first",
-			state.Format, model.Format5)
+			state.Format, model.Format6)
 	}
 	_, err = client.Commit(ctx, command)
 	return err

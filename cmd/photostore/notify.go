@@ -42,9 +42,9 @@ func (f *destinationFlags) commitUpdate(ctx context.Context, update indexcmd.Upd
 	if err != nil {
 		return err
 	}
-	if state.Format < model.Format5 {
+	if state.Format < model.Format6 {
 		return fmt.Errorf("the cluster has format %d, and events need format %d; finish the upgrade first",
-			state.Format, model.Format5)
+			state.Format, model.Format6)
 	}
 	update.Name = f.Name
 	_, err = client.Commit(ctx, indexcmd.Command{UpdateDestination: &update})

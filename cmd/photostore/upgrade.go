@@ -18,8 +18,13 @@ import (
 	"photostore/internal/cluster/statusapi"
 )
 
-var errOutdatedLeader = errors.New("the metadata leader runs release " + model.PreviousRelease +
-	", which reports no releases; upgrade the metadata nodes first")
+var errOutdatedLeader = errors.New("the metadata leader runs a release before " + model.Release +
+	"; upgrade the metadata nodes first")
+
+// hasOutdatedLeader reports whether status describes no upgrade to the format of this release.
+func hasOutdatedLeader(status *statusapi.Status) bool {
+	return status.Upgrade == nil || status.Upgrade.TargetFormat < model.NewestFormat
+}
 
 type upgradeCommand struct {
 	Show     upgradeShowCommand     `cmd:"" default:"withargs" help:"Show the format, the release of each node, and what blocks an upgrade."`
@@ -33,7 +38,7 @@ func (c *upgradeShowCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if status.Upgrade == nil {
+	if hasOutdatedLeader(status) {
 		return errOutdatedLeader
 	}
 	if c.JSON {
@@ -57,11 +62,11 @@ func (c *upgradeShowCommand) Run(ctx context.Context) error {
 }
 
 // formatReleases returns, for example,
-// "0.4.0 on 1 node, 0.5.0 on 8 nodes; format 4, and the upgrade to 5 is blocked".
+// "0.4.0 on 1 node, 0.6.0 on 8 nodes; format 4, and the upgrade to 6 is blocked".
 func formatReleases(status *statusapi.Status) string {
 	upgrade := status.Upgrade
 	if upgrade == nil {
-		return "the leader runs " + model.PreviousRelease + ", and does not report the other nodes"
+		return "the leader runs " + model.OldestServedRelease + ", and does not report the other nodes"
 	}
 	nodeCounts := map[string]int{}
 	for _, process := range status.ListProcesses() {
@@ -103,7 +108,7 @@ func (c *upgradeFinalizeCommand) Run(ctx context.Context) error {
 	switch upgrade := status.Upgrade; {
 	case err != nil:
 		return err
-	case upgrade == nil:
+	case hasOutdatedLeader(status):
 		return errOutdatedLeader
 	case upgrade.State == statusapi.UpgradeBlocked:
 		return fmt.Errorf("the cluster keeps format %d while a process is outdated or down; "+

@@ -89,7 +89,7 @@ func (f *roleFlags) buildRole(previous *roleDescription) (role *model.Role, err 
 
 // commitRole prints the role once command has taken effect.
 func (f *roleFlags) commitRole(ctx context.Context, client *metaclient.Client, command indexcmd.Command) error {
-	if err := commitInFormat5(ctx, client, command); err != nil {
+	if err := commitInFormat6(ctx, client, command); err != nil {
 		return err
 	}
 	key, err := findKey(ctx, client, model.RoleIDPrefix+f.Name)

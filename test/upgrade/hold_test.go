@@ -86,7 +86,7 @@ func TestStatusNamesEachProcessThatBlocksTheUpgrade(t *testing.T) {
 	status := waitForUpgradeState(cluster, statusapi.UpgradeBlocked,
 		statusapi.UpgradeBlocker{Cause: statusapi.BlockerOutdated, Role: "data", Name: "data-4"},
 		statusapi.UpgradeBlocker{Cause: statusapi.BlockerOutdated, Role: "gateway", Name: "gateway-2"})
-	require.Contains(t, cluster.Run("status"), "run release 0.4.0: data-4, gateway-2")
+	require.Contains(t, cluster.Run("status"), "do not run release "+model.Release+": data-4, gateway-2")
 	releases := cluster.Run("upgrade") // The data nodes are in the order in which they joined.
 	require.Regexp(t, `data-3 +data +`+model.Release, releases)
 	require.Regexp(t, `data-4 +data +0\.4\.0`, releases)

@@ -10,7 +10,7 @@ import (
 	"photostore/test/harness"
 )
 
-// requireNoLockOrQuota checks that a cluster below format 5 refuses what its index would ignore.
+// requireNoLockOrQuota checks that a cluster below format 6 refuses what its index would ignore.
 func requireNoLockOrQuota(t *testing.T, cluster *harness.Cluster, bucket *harness.Bucket) {
 	_, err := bucket.Client.CreateBucket(t.Context(),
 		&s3.CreateBucketInput{Bucket: new("locked"), ObjectLockEnabledForBucket: new(true)})
@@ -19,5 +19,5 @@ func requireNoLockOrQuota(t *testing.T, cluster *harness.Cluster, bucket *harnes
 		Bucket: &bucket.Name, ObjectLockConfiguration: &types.ObjectLockConfiguration{ObjectLockEnabled: "Enabled"},
 	})
 	require.ErrorContains(t, err, "upgrade")
-	require.Contains(t, cluster.TryRun("bucket", "quota", bucket.Name, "--objects", "1").Stderr, "need format 5")
+	require.Contains(t, cluster.TryRun("bucket", "quota", bucket.Name, "--objects", "1").Stderr, "need format 6")
 }

@@ -1,4 +1,4 @@
-# The image that you have built from the Dockerfile, such as example.com/photostore:0.5.0.
+# The image that you have built from the Dockerfile, such as example.com/photostore:0.6.0.
 image: ""
 imagePullSecrets: []
 # An existing Secret whose key "secret" holds the output of `photostore secret`.

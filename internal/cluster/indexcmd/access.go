@@ -2,7 +2,7 @@ package indexcmd
 
 import "photostore/internal/cluster/model"
 
-// UpdateAccessKey replaces the given settings of an access key. It needs model.Format5.
+// UpdateAccessKey replaces the given settings of an access key. It needs model.Format6.
 type UpdateAccessKey struct {
 	ID string `cbor:"1,keyasint"`
 	// Role is valid only for a key that already is a role.

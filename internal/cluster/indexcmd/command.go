@@ -138,7 +138,7 @@ type Command struct {
 	IgnoresQuota bool `cbor:"1010,keyasint,omitempty"`
 
 	// PolicyVersion is the model.SumPolicyVersions under which an S3 request was allowed. Its command fails with
-	// ErrPolicyChanged unless that is still current. It needs model.Format5.
+	// ErrPolicyChanged unless that is still current. It needs model.Format6.
 	PolicyVersion uint64 `cbor:"970,keyasint,omitempty"`
 
 	// Attempt may accompany the command of a signed S3 request. It needs model.Format5.
@@ -237,7 +237,7 @@ type PutObject struct {
 	Condition Condition      `cbor:"5,keyasint,omitzero"`
 	Source    SelfCopy       `cbor:"20,keyasint,omitzero"`
 	// SharedSource, unless nil, supplies the blobs of Object, and its parts if it has a PartCount. It needs
-	// model.Format5.
+	// model.Format6.
 	SharedSource *SharedSource `cbor:"874,keyasint,omitempty"`
 	// EventType is model.EventPut, model.EventPost or model.EventCopy.
 	EventType model.EventType `cbor:"930,keyasint,omitempty"`
@@ -271,13 +271,13 @@ type UpdateObject struct {
 	SetTags  bool            `cbor:"3,keyasint,omitempty"`
 	Tags     []model.Pair    `cbor:"4,keyasint,omitempty"`
 	IsPublic *bool           `cbor:"5,keyasint,omitempty"`
-	// ChecksTags requires that the version has ExpectedTags, on which a policy depends. It needs model.Format5.
+	// ChecksTags requires that the version has ExpectedTags, on which a policy depends. It needs model.Format6.
 	ChecksTags   bool         `cbor:"970,keyasint,omitempty"`
 	ExpectedTags []model.Pair `cbor:"971,keyasint,omitempty"`
 	// SkipsHistory leaves model.Object.History as it is, because the command restores a value of the upload.
 	SkipsHistory bool `cbor:"160,keyasint,omitempty"`
 	// Retention, unless nil, and LegalHold, unless zero, replace those of the version. They are ignored before
-	// model.Format5. BypassesGovernance is as in DeleteObject.
+	// model.Format6. BypassesGovernance is as in DeleteObject.
 	Retention          *model.Retention `cbor:"1010,keyasint,omitempty"`
 	LegalHold          model.LegalHold  `cbor:"1011,keyasint,omitempty"`
 	BypassesGovernance bool             `cbor:"1012,keyasint,omitempty"`
@@ -342,7 +342,7 @@ type CompleteUpload struct {
 // UpdateBucket replaces the given settings of a bucket.
 type UpdateBucket struct {
 	Bucket model.BucketID `cbor:"1,keyasint"`
-	// IsPrivatePolicy exempts Document from BlockPublicPolicy. It is ignored before model.Format5.
+	// IsPrivatePolicy exempts Document from BlockPublicPolicy. It is ignored before model.Format6.
 	IsPrivatePolicy bool `cbor:"970,keyasint,omitempty"`
 	// Versioning is unchanged if it is model.VersioningOff.
 	Versioning   model.Versioning      `cbor:"2,keyasint,omitempty"`
@@ -351,13 +351,13 @@ type UpdateBucket struct {
 	// DocumentKind, unless empty, names the document to replace. An empty Document removes it.
 	DocumentKind model.DocumentKind `cbor:"5,keyasint,omitempty"`
 	Document     []byte             `cbor:"6,keyasint,omitempty"`
-	// Lock, which cannot disable Object Lock, and the limits of the quota are ignored before model.Format5.
+	// Lock, which cannot disable Object Lock, and the limits of the quota are ignored before model.Format6.
 	Lock         *model.BucketLock `cbor:"1010,keyasint,omitempty"`
 	QuotaBytes   *int64            `cbor:"1011,keyasint,omitempty"`
 	QuotaObjects *int64            `cbor:"1012,keyasint,omitempty"`
 	// Notifications accompanies model.DocumentNotification.
 	Notifications []model.NotificationRule `cbor:"930,keyasint,omitempty"`
-	// Inventory is ignored before model.Format5.
+	// Inventory is ignored before model.Format6.
 	Inventory *InventoryChange `cbor:"1013,keyasint,omitempty"`
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // UpdateDestination is an operator's command for the destination Name. Exactly one of Store, Remove, DiscardCount and
-// ClearLoss is set. It needs model.Format5.
+// ClearLoss is set. It needs model.Format6.
 type UpdateDestination struct {
 	Name string `cbor:"1,keyasint,omitempty"`
 	// Store creates the destination. With IsForced it replaces the settings of an existing one, whose backlog stays,
@@ -22,7 +22,7 @@ type UpdateDestination struct {
 }
 
 // AcknowledgeEvents records what a destination has accepted. Only the leader proposes it, and it never moves a queue
-// backward. It needs model.Format5.
+// backward. It needs model.Format6.
 type AcknowledgeEvents struct {
 	// Queue is a change.Queue.ID. The other fields are new values for that queue.
 	Queue          uint64 `cbor:"1,keyasint,omitempty"`

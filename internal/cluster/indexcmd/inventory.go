@@ -9,7 +9,7 @@ type InventoryChange struct {
 	Inventory *model.Inventory `cbor:"2,keyasint,omitempty"`
 }
 
-// RecordInventory advances model.Inventory.ReportedAt, if the inventory still exists. It needs model.Format5.
+// RecordInventory advances model.Inventory.ReportedAt, if the inventory still exists. It needs model.Format6.
 type RecordInventory struct {
 	Bucket     model.BucketID `cbor:"1,keyasint"`
 	ID         string         `cbor:"2,keyasint"`

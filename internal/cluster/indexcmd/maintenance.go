@@ -30,11 +30,11 @@ type Maintenance struct {
 	TrimChanges      *TrimChanges      `cbor:"580,keyasint,omitempty"`
 	// QueueBlobs puts blobs into the coding queue, or has their stripes rewritten. It needs model.Format5.
 	QueueBlobs []model.BlobRef `cbor:"815,keyasint,omitempty"`
-	// TransitionVersion needs model.Format5.
+	// TransitionVersion needs model.Format6.
 	TransitionVersion *TransitionVersion `cbor:"875,keyasint,omitempty"`
-	// SetLifecycleProgress needs model.Format5.
+	// SetLifecycleProgress needs model.Format6.
 	SetLifecycleProgress *LifecycleProgress `cbor:"1122,keyasint,omitempty"`
-	// PurgeLostBlobs needs model.Format5.
+	// PurgeLostBlobs needs model.Format6.
 	PurgeLostBlobs *PurgeLostBlobs `cbor:"1210,keyasint,omitempty"`
 	// HasSingleClock accompanies AdvanceClock in a group of one voter, and needs model.Format4.
 	HasSingleClock bool `cbor:"150,keyasint,omitempty"`

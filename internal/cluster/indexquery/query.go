@@ -41,7 +41,7 @@ type Query struct {
 	Clock   bool          `cbor:"581,keyasint,omitempty"`
 	// BucketLoss asks for the last time at which the bucket may have had a current object that has left no trace.
 	BucketLoss model.BucketID `cbor:"582,keyasint,omitempty"`
-	// QuotaUsage needs model.Format5.
+	// QuotaUsage needs model.Format6.
 	QuotaUsage *indexcmd.ObjectKey `cbor:"1010,keyasint,omitempty"`
 
 	// Stripes asks for the stripe of each fragment, and for that in which each other blob lives. Like Coding it needs
@@ -288,7 +288,7 @@ type ManifestsQuery struct {
 	Limit  int    `cbor:"2,keyasint,omitempty"`
 	// IncludeSeals asks for ManifestPage.Seals. Release 0.2.0 ignores it.
 	IncludeSeals bool `cbor:"55,keyasint,omitempty"`
-	// MaxSplitCount asks for ManifestPage.Splits. There are none before model.Format5.
+	// MaxSplitCount asks for ManifestPage.Splits. There are none before model.Format6.
 	MaxSplitCount int `cbor:"1123,keyasint,omitempty"`
 	// Until, unless empty, is one of ManifestPage.Splits. The walk ends where one with that Cursor begins.
 	Until []byte `cbor:"1124,keyasint,omitempty"`

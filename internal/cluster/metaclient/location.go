@@ -16,7 +16,7 @@ import (
 type stripeBatcher = batcher[model.BlobID, []*model.Stripe]
 
 // FindStripe returns the stripe in which a blob lives, or nil if it has replicas or does not exist. The answer is
-// linearizable. It needs model.Format5.
+// linearizable. It needs model.Format6.
 func (c *Client) FindStripe(ctx context.Context, blob model.BlobID) (*model.Stripe, error) {
 	return lookUpStripe(ctx, &c.stripeLookups, blob)
 }

@@ -56,7 +56,7 @@ type AccessKey struct {
 	// DeniesDestruction removes from RightWrite whatever removes a version for good. It needs Format3.
 	DeniesDestruction bool `cbor:"40,keyasint,omitempty"`
 
-	// The remaining fields need Format5, and only they can change.
+	// The remaining fields need Format6, and only they can change.
 
 	// Role is nil for an ordinary key. PolicyVersion counts its changes.
 	Role          *Role      `cbor:"970,keyasint,omitempty"`

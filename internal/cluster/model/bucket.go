@@ -29,7 +29,7 @@ const (
 	// DocumentPublicAccessBlock, and a DocumentOwnership that turns ACLs off, need Format2.
 	DocumentPublicAccessBlock DocumentKind = "public-access-block"
 	DocumentOwnership         DocumentKind = "ownership"
-	// DocumentNotification is Bucket.Notifications in the form that clients read. It needs Format5.
+	// DocumentNotification is Bucket.Notifications in the form that clients read. It needs Format6.
 	DocumentNotification DocumentKind = "notification"
 )
 
@@ -44,14 +44,14 @@ type Bucket struct {
 	Versioning Versioning              `cbor:"5,keyasint,omitempty"`
 	Lifecycle  []LifecycleRule         `cbor:"6,keyasint,omitempty"`
 	Documents  map[DocumentKind][]byte `cbor:"7,keyasint,omitempty"`
-	// PolicyVersion counts the changes of the policy and of the public access block, from Format5 on.
+	// PolicyVersion counts the changes of the policy and of the public access block, from Format6 on.
 	PolicyVersion uint64 `cbor:"970,keyasint,omitempty"`
 	// VersionedAt is when an update from Format4 on ended VersioningOff, in the unit of CreatedAt, or zero.
 	VersionedAt int64 `cbor:"40,keyasint,omitempty"`
-	// Lock and Quota need Format5. A zero field of Quota is no limit.
+	// Lock and Quota need Format6. A zero field of Quota is no limit.
 	Lock  BucketLock `cbor:"1010,keyasint,omitzero"`
 	Quota Footprint  `cbor:"1011,keyasint,omitzero"`
-	// Notifications needs Format5.
+	// Notifications needs Format6.
 	Notifications []NotificationRule `cbor:"930,keyasint,omitempty"`
 	// Inventories are sorted by ID.
 	Inventories []Inventory `cbor:"1012,keyasint,omitempty"`
@@ -83,7 +83,7 @@ type LifecycleRule struct {
 	NoncurrentDays          int   `cbor:"10,keyasint,omitempty"`
 	NewerNoncurrentVersions int   `cbor:"11,keyasint,omitempty"`
 	AbortUploadDays         int   `cbor:"12,keyasint,omitempty"`
-	// Transitions need Format5.
+	// Transitions need Format6.
 	Transitions []Transition `cbor:"876,keyasint,omitempty"`
 }
 

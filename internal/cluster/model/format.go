@@ -16,7 +16,7 @@ const (
 	Format3 Format = 3
 	// Format4 is the format of release 0.4.0.
 	Format4 Format = 4
-	// Format5 is the format of release 0.5.0.
+	// Format5 is the format of release 0.5.0, which names itself 0.5.0-dev.
 	Format5 Format = 5
 	// Format6 is the format of release 0.6.0.
 	Format6 Format = 6
@@ -29,7 +29,7 @@ const (
 
 const (
 	// Release is the version in CHANGELOG.md.
-	Release = "0.5.0"
-	// PreviousRelease has OldestServedFormat. It is the only one that runs beside Release without naming itself.
-	PreviousRelease = "0.4.0"
+	Release = "0.6.0"
+	// OldestServedRelease has OldestServedFormat. It is the only one that runs beside Release without naming itself.
+	OldestServedRelease = "0.4.0"
 )

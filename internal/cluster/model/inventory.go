@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Inventory configures the periodic report on the objects of a bucket. It needs Format5.
+// Inventory configures the periodic report on the objects of a bucket. It needs Format6.
 type Inventory struct {
 	ID        string `cbor:"1,keyasint"`
 	IsEnabled bool   `cbor:"2,keyasint,omitempty"`

@@ -197,7 +197,7 @@ type Upload struct {
 	// Lock is what the client has asked for the completed object.
 	Lock ObjectLock `cbor:"1010,keyasint,omitzero"`
 	// IsCounted means that the bucket's usage includes this multipart upload, with CountedBytes for its parts and
-	// staged blobs. The index sets both from Format5.
+	// staged blobs. The index sets both from Format6.
 	IsCounted    bool  `cbor:"1011,keyasint,omitempty"`
 	CountedBytes int64 `cbor:"1012,keyasint,omitempty"`
 }

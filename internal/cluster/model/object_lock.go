@@ -54,7 +54,7 @@ func (r Retention) FormatDate() string {
 	return time.UnixMilli(r.RetainUntil).UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
-// ObjectLock is the state of S3 Object Lock for one version. Any value but zero needs Format5.
+// ObjectLock is the state of S3 Object Lock for one version. Any value but zero needs Format6.
 type ObjectLock struct {
 	Retention Retention `cbor:"1,keyasint,omitzero"`
 	LegalHold LegalHold `cbor:"2,keyasint,omitempty"`
@@ -125,7 +125,7 @@ const (
 	MaxRetentionDays  = 36500
 )
 
-// BucketLock is the Object Lock configuration of a bucket. Any value but zero needs Format5.
+// BucketLock is the Object Lock configuration of a bucket. Any value but zero needs Format6.
 type BucketLock struct {
 	// IsEnabled never returns to false, and keeps the bucket's versioning enabled.
 	IsEnabled bool `cbor:"1,keyasint,omitempty"`

@@ -6,7 +6,7 @@ import (
 )
 
 // StorageClass is an S3 storage class with instant access. The values are stored, and all but ClassStandard need
-// Format5. They are in the order in which S3 lets a lifecycle rule change the class.
+// Format6. They are in the order in which S3 lets a lifecycle rule change the class.
 type StorageClass uint8
 
 // The storage classes.

@@ -28,7 +28,7 @@ type Descriptor struct {
 	// Summary is set in a request's last blob, which is written only after the body has been verified, unless
 	// OmitsMD5 is set. It describes the object or part, and has no key, version or blobs.
 	Summary *model.Object `cbor:"5,keyasint,omitempty"`
-	// OmitsMD5 marks a part whose last blob was written before its digests were known or verified, from format 5 on.
+	// OmitsMD5 marks a part whose last blob was written before its digests were known or verified, from format 6 on.
 	// Salvage computes that MD5, and the entity tag of the upload's completion verifies it.
 	OmitsMD5 bool `cbor:"1300,keyasint,omitempty"`
 	// Upload is zero unless the blob belongs to a multipart upload.

@@ -42,7 +42,7 @@
 //   - Key 8: The completed parts: a big-endian integer in which bit n stands for part n.
 //   - Keys 57, 58, 740: Only in a re-encryption: the version, its time in microseconds, and the ID of its former
 //     first blob.
-//   - Key 1300: Only in a part's last blob, from format 5 on: true if the blob was written before the body had been
+//   - Key 1300: Only in a part's last blob, from format 6 on: true if the blob was written before the body had been
 //     verified. Key 5 then has neither the MD5 nor a checksum.
 //
 // A completed multipart object ends with a blob without content, whose descriptor has the keys 5, 6 and 8. An empty

@@ -70,7 +70,7 @@ type Status struct {
 	Space Space `json:"space"`
 	// Backup is nil only in the status of an outage.
 	Backup *Backup `json:"backup"`
-	// Upgrade is nil in the report of a leader of model.PreviousRelease.
+	// Upgrade is nil in the report of a leader of model.OldestServedRelease.
 	Upgrade *Upgrade `json:"upgrade"`
 	Clock   Clock    `json:"clock"`
 	// LogNodes is nil before format 5.

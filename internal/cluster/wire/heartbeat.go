@@ -42,9 +42,9 @@ type HeartbeatRequest struct {
 
 // NodeReport is a data node's usage, health and background work.
 type NodeReport struct {
-	// Release is model.Release. model.PreviousRelease does not send it.
+	// Release is model.Release. model.OldestServedRelease does not send it.
 	Release string `cbor:"560,keyasint,omitempty"`
-	// MonitorAddress serves /metrics. model.PreviousRelease does not send it.
+	// MonitorAddress serves /metrics. model.OldestServedRelease does not send it.
 	MonitorAddress string `cbor:"1150,keyasint,omitempty"`
 	// BlobCount and BlobBytes cover the stored blobs that are not deleted.
 	BlobCount     int64 `cbor:"1,keyasint,omitempty"`

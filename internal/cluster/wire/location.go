@@ -6,7 +6,7 @@ import (
 )
 
 // MethodLocateBlobs is answered by any member at once, from a view that may be stale. Like the placement map, the
-// answer only says where to look, so it needs no leader and is exempt from invariant I8. It needs model.Format5.
+// answer only says where to look, so it needs no leader and is exempt from invariant I8. It needs model.Format6.
 var MethodLocateBlobs = rpc.Method[LocateBlobsRequest, LocateBlobsResponse]{Name: "index.locate"}
 
 // LocateBlobsRequest names up to indexquery.MaxStripesPerQuery blobs.

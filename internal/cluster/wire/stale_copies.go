@@ -9,7 +9,7 @@ import (
 )
 
 // The methods with which the metadata leader has the copies in indexquery.StaleLabels rewritten. They need
-// model.Format5.
+// model.Format6.
 var (
 	// MethodClaimCopies ends the previous claim of a gateway, or renews it.
 	MethodClaimCopies = rpc.Method[ClaimCopiesRequest, CopyClaim]{Name: "copies.claim"}

@@ -6,7 +6,7 @@ import (
 	"photostore/internal/cluster/rpc"
 )
 
-// The methods of erasure coding. They need model.Format5.
+// The methods of erasure coding. They need model.Format6.
 var (
 	// MethodClaimStripes asks the metadata leader for stripes to encode, and ends the caller's previous claim.
 	MethodClaimStripes = rpc.Method[ClaimStripesRequest, StripeClaim]{Name: "coding.claim"}

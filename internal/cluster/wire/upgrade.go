@@ -6,7 +6,7 @@ import (
 	"photostore/internal/cluster/rpc"
 )
 
-// MethodDescribeRelease is the leader's question to each member. model.PreviousRelease does not serve it.
+// MethodDescribeRelease is the leader's question to each member. model.OldestServedRelease does not serve it.
 var MethodDescribeRelease = rpc.Method[rpc.Empty, MemberRelease]{Name: "upgrade.describe"}
 
 // MemberRelease is what a member runs and where, and which format its operator allows.

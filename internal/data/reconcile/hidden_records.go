@@ -50,7 +50,7 @@ func (r *Reconciler) checkHiddenRecords(ctx context.Context) error {
 	if !v.isDeletionAllowed {
 		return errCollectionDisabled
 	}
-	isDone := v.state.Format < model.Format5 && check.partition+model.PartitionID(len(queries)) == partitionCount
+	isDone := v.state.Format < model.Format6 && check.partition+model.PartitionID(len(queries)) == partitionCount
 	for _, result := range v.results {
 		page := result.Partition
 		record := &page.Record

@@ -9,7 +9,7 @@ import (
 )
 
 // ShareBlobs is Put for a version with the blobs, the entity tag and the checksum of source, and ignores
-// request.Payload. It contacts no data node. It needs model.Format5, and may fail with indexcmd.ErrSourceNotShareable.
+// request.Payload. It contacts no data node. It needs model.Format6, and may fail with indexcmd.ErrSourceNotShareable.
 func (s *Store) ShareBlobs(
 	ctx context.Context, request PutRequest, sourceBucket model.BucketID, source *model.Object,
 ) (*model.Object, error) {

@@ -299,7 +299,7 @@ func (t *transfer) commitLastBlob(
 // holds the memory for a second buffer.
 func (t *transfer) reserveSealedCopy(last *outgoingBlob) (isReserved bool, _ error) {
 	if t.sealer.common.PartNumber == 0 || last.hashing == nil || last.contentSize < minEarlyWriteSize ||
-		t.store.index.GetState().Format < model.Format5 {
+		t.store.index.GetState().Format < model.Format6 {
 		return false, nil
 	}
 	for len(t.staging)+2 > t.memory.blobCount && !t.memory.tryGrow() {

@@ -23,8 +23,8 @@ func (h *Handler) putPolicy(r *request) error {
 		return err
 	}
 	update := &indexcmd.UpdateBucket{Bucket: r.bucket.ID, DocumentKind: model.DocumentPolicy, Document: data}
-	if parsed.NeedsFormat5() {
-		if err := h.requireFormat5("a policy that does more than grant public reads"); err != nil {
+	if parsed.NeedsFormat6() {
+		if err := h.requireFormat6("a policy that does more than grant public reads"); err != nil {
 			return err
 		}
 		if strings.EqualFold(r.getHeader("X-Amz-Confirm-Remove-Self-Bucket-Access"), "true") {

@@ -268,7 +268,7 @@ func (h *Handler) putLifecycle(r *request) error {
 		if len(rule.Transitions) == 0 {
 			continue
 		}
-		if err := h.requireFormat5("a lifecycle transition"); err != nil {
+		if err := h.requireFormat6("a lifecycle transition"); err != nil {
 			return err
 		}
 	}

@@ -204,7 +204,7 @@ func (h *Handler) storeCopy(
 	replacesSource := isOntoSource && source.object.IsNullVersion && r.bucket.Versioning != model.VersioningEnabled
 	hasAlgorithm := algorithm == source.object.Checksum.Algorithm
 	mayRehash := source.object.Size <= maxRehashedSize
-	if (hasAlgorithm || mayRehash) && !needsSealing && state.Format >= model.Format5 &&
+	if (hasAlgorithm || mayRehash) && !needsSealing && state.Format >= model.Format6 &&
 		source.object.CanShareBlobs(put.StorageClass) {
 		content := source.object
 		if mayRehash && (!hasAlgorithm || (content.PartCount > 0 && !replacesSource)) {

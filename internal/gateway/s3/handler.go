@@ -300,11 +300,11 @@ func (r *request) bindAuthorization() {
 	r.requester = authorized
 }
 
-// requireFormat5 refuses a feature that a gateway of release 0.4.0 would ignore.
-func (h *Handler) requireFormat5(feature string) error {
-	if h.index.GetState().Format < model.Format5 {
+// requireFormat6 refuses a feature that a gateway of release 0.5.0 would ignore.
+func (h *Handler) requireFormat6(feature string) error {
+	if h.index.GetState().Format < model.Format6 {
 		return model.Errorf(apierror.NotImplemented,
-			"%s cannot be used until the upgrade to release 0.5.0 is complete; see `photostore upgrade`", feature)
+			"%s cannot be used until the upgrade to release 0.6.0 is complete; see `photostore upgrade`", feature)
 	}
 	return nil
 }

@@ -166,7 +166,7 @@ func (h *Handler) putInventory(r *request) error {
 		return err
 	}
 	inventory, err := parseInventory(data)
-	if err = cmp.Or(err, h.requireFormat5("an inventory")); err != nil {
+	if err = cmp.Or(err, h.requireFormat6("an inventory")); err != nil {
 		return err
 	}
 	if id := r.query.GetValue("id"); id != inventory.ID {

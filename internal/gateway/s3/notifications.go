@@ -22,7 +22,7 @@ func (h *Handler) putNotifications(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := h.requireFormat5("a notification configuration"); err != nil {
+	if err := h.requireFormat6("a notification configuration"); err != nil {
 		return err
 	}
 	update := &indexcmd.UpdateBucket{Bucket: r.bucket.ID, DocumentKind: model.DocumentNotification}

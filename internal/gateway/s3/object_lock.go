@@ -264,7 +264,7 @@ func (h *Handler) putBucketLock(r *request) error {
 		return err
 	}
 	lock, err := parseBucketLock(data)
-	if err = cmp.Or(err, h.requireFormat5("Object Lock")); err != nil {
+	if err = cmp.Or(err, h.requireFormat6("Object Lock")); err != nil {
 		return err
 	}
 	return h.updateBucket(r, &indexcmd.UpdateBucket{Bucket: r.bucket.ID, Lock: &lock}, http.StatusOK)
@@ -297,7 +297,7 @@ func (h *Handler) applyLockHeader(r *request, bucket *model.Bucket) error {
 		return nil
 	case "true":
 		bucket.Lock.IsEnabled, bucket.Versioning = true, model.VersioningEnabled
-		return h.requireFormat5("Object Lock")
+		return h.requireFormat6("Object Lock")
 	default:
 		return model.Errorf(model.CodeInvalidArgument,
 			"x-amz-bucket-object-lock-enabled must be true or false, not %.64q", text)

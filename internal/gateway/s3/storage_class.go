@@ -18,7 +18,7 @@ func (h *Handler) parseStorageClass(header http.Header) (model.StorageClass, err
 		return 0, apierror.Unsupported("the storage class %.64q", name)
 	}
 	if class.IsCoded() {
-		return class, h.requireFormat5("a storage class")
+		return class, h.requireFormat6("a storage class")
 	}
 	return class, nil
 }

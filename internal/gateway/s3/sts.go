@@ -232,7 +232,7 @@ func compactSessionPolicy(text string) (string, error) {
 func (h *Handler) issueSession(
 	r *request, claims session.Claims, duration time.Duration, document *xmldoc.Builder,
 ) error {
-	if err := h.requireFormat5("temporary credentials"); err != nil {
+	if err := h.requireFormat6("temporary credentials"); err != nil {
 		return err
 	}
 	claims.ExpiresAt = time.Now().Add(duration).Unix()

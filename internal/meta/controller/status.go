@@ -121,7 +121,7 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 		described.UploadLog = report.UploadLog
 	}
 	if !node.Health.IsDown && described.IsUsageKnown {
-		described.Release = cmp.Or(report.Release, model.PreviousRelease)
+		described.Release = cmp.Or(report.Release, model.OldestServedRelease)
 		described.MonitorAddress = report.MonitorAddress
 	}
 	described.IsErasing = node.State == ring.NodeRetired && !node.Health.IsDown &&

@@ -201,13 +201,13 @@ func TestEachNewVersionGetsTheRequestedOrTheDefaultRetention(t *testing.T) {
 	requireLock(model.ObjectLock{}, f.requireCommit(buildDelete(f.bucket, "photo", model.LatestVersion)).Version)
 }
 
-func TestObjectLockNeedsVersioningAndFormat5(t *testing.T) {
+func TestObjectLockNeedsVersioningAndFormat6(t *testing.T) {
 	t.Parallel()
 	f := lockFixture{fixture: newFixtureWithFormat(t, 1, model.Format4)}
 	enabled := model.BucketLock{IsEnabled: true}
 	f.bucket = f.createBucket(model.Bucket{Name: "photos", Lock: enabled})
 	f.requireCommit(buildLockUpdate(f.bucket, enabled))
-	f.requireCommit(indexcmd.Command{UpgradeFormat: model.Format5})
+	f.requireCommit(indexcmd.Command{UpgradeFormat: model.Format6})
 	version, hold := f.putLocked(model.ObjectLock{}), indexcmd.UpdateObject{LegalHold: model.LegalHoldOn}
 	require.Equal(t, model.CodeInvalidRequest, f.updateVersion(hold))
 	put := f.buildPut(f.bucket, "photo")

@@ -107,7 +107,7 @@ func TestUploadOfAnEarlierFormatCountsFromItsNextPart(t *testing.T) {
 	ref := f.createUpload(bucket, model.Upload{Key: "a"})
 	first, second := f.buildPart(ref, 1), f.buildPart(ref, 2)
 	f.requireCommit(first)
-	f.requireCommit(indexcmd.Command{UpgradeFormat: model.Format5})
+	f.requireCommit(indexcmd.Command{UpgradeFormat: model.Format6})
 	expected := model.Footprint{Bytes: first.PutPart.Part.Size + second.PutPart.Part.Size, Objects: 1}
 	f.setQuota(bucket, model.Footprint{Bytes: first.PutPart.Part.Size - 1})
 	f.requireRejection(model.CodeQuotaExceeded, f.buildComplete(ref))

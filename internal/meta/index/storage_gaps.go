@@ -13,7 +13,7 @@ import (
 // A gap is a range of keys that has tombstones and no live row. A member covers a large one with a range deletion.
 // That changes no row, so it needs no command. Pebble then seeks past the gap in every older level, and removes the
 // tables inside it without reading them. Release 0.4.0 ignores range deletions in its table reads, so this needs
-// model.Format5.
+// model.Format6.
 //
 //  1. Under the storage lock, a goroutine starts a watch around a deleted key.
 //  2. It finds the live rows on both sides in a view, while each transaction narrows the watch to exclude its new rows.
@@ -43,7 +43,7 @@ func (w *gapWatch) excludeRow(rowKey []byte) {
 // coverGap covers the gap around deletedKey, if that is large. Its calls must not run concurrently.
 func (x *Index) coverGap(deletedKey []byte) error {
 	return x.useDatabase(func() error {
-		if x.state.Load().Format < model.Format5 {
+		if x.state.Load().Format < model.Format6 {
 			return nil
 		}
 		watch := x.watchGap(deletedKey)

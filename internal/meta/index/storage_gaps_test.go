@@ -58,7 +58,7 @@ func (f *fixture) requireKeys(bucket model.BucketID, keyCount int, expected ...i
 func TestCoveredGapHidesItsTombstonesAndNoRow(t *testing.T) {
 	t.Parallel()
 	const keyCount = minGapStepCount
-	f, bucket := newGapFixture(t, model.Format5, keyCount)
+	f, bucket := newGapFixture(t, model.Format6, keyCount)
 	require.NoError(t, f.coverGap(encodeRowKey(bucket, 500)))
 	f.requireCommit(f.buildPut(bucket, formatKey(700)))
 	require.Less(t, f.requireKeys(bucket, keyCount, 0, 700, keyCount-1), 10)
@@ -76,7 +76,7 @@ func TestCoveredGapHidesItsTombstonesAndNoRow(t *testing.T) {
 	f.requireKeys(bucket, keyCount, 0, 700, keyCount-1)
 }
 
-func TestGapIsNotCoveredBeforeFormat5(t *testing.T) {
+func TestGapIsNotCoveredBeforeFormat6(t *testing.T) {
 	t.Parallel()
 	f, bucket := newGapFixture(t, model.Format4, minGapStepCount)
 	require.NoError(t, f.coverGap(encodeRowKey(bucket, 500)))
@@ -87,7 +87,7 @@ func TestGapExcludesTheRowsThatAreWrittenDuringItsSearch(t *testing.T) {
 	t.Parallel()
 	const keyCount = 100
 	for _, written := range [][]int{{20}, {50}, {80}, {49, 51}, {20, 30, 70, 80}} {
-		f, bucket := newGapFixture(t, model.Format5, keyCount)
+		f, bucket := newGapFixture(t, model.Format6, keyCount)
 		watch := f.watchGap(encodeRowKey(bucket, 50))
 		var liveKeys [][]byte
 		require.NoError(t, f.readView(func(v *view) { liveKeys, _ = v.findLiveNeighbours(watch.deletedKey) }))
@@ -102,7 +102,7 @@ func TestGapExcludesTheRowsThatAreWrittenDuringItsSearch(t *testing.T) {
 func TestGapExcludesARowThatWasExecutedBeforeItsSearch(t *testing.T) {
 	t.Parallel()
 	const keyCount, writtenNumber = 100, 20
-	f, bucket := newGapFixture(t, model.Format5, keyCount)
+	f, bucket := newGapFixture(t, model.Format6, keyCount)
 	position := model.AppliedPosition{Index: f.GetPosition().Index + 1}
 	batch := f.buildBatch(f.buildPut(bucket, formatKey(writtenNumber)))
 	proposals := []model.Proposal{{Index: position.Index, Data: codec.Marshal(batch)}}
@@ -119,7 +119,7 @@ func TestGapExcludesARowThatWasExecutedBeforeItsSearch(t *testing.T) {
 func TestRandomGapsChangeNoRow(t *testing.T) {
 	t.Parallel()
 	const keyCount, roundCount = 60, 60
-	f, bucket := newGapFixture(t, model.Format5, keyCount)
+	f, bucket := newGapFixture(t, model.Format6, keyCount)
 	isLive := map[int]bool{0: true, keyCount - 1: true}
 	changeKeys := func() {
 		for range f.random.IntN(6) {

@@ -11,7 +11,7 @@ import (
 	"photostore/internal/meta/index/textpack"
 )
 
-// From model.Format5 on, a member packs the text in the keys and manifests that it stores. Packing lies below
+// From model.Format6 on, a member packs the text in the keys and manifests that it stores. Packing lies below
 // rows.Source, so commands, queries and checksums see the same bytes whether or not a row is packed, and members may
 // differ in that. A key is packed when a compaction rewrites its block, and a manifest when a command writes it.
 
@@ -19,7 +19,7 @@ import (
 const packedValueMark = 0
 
 func (x *Index) isPackingState(state *rows.State) bool {
-	return state.Format >= model.Format5 && !x.config.Tuning.DisablesPacking
+	return state.Format >= model.Format6 && !x.config.Tuning.DisablesPacking
 }
 
 // hasVersions reports whether the values of source are manifests.

@@ -55,7 +55,7 @@ func (f *fixture) readRawCheckpoint(read func(*pebble.DB)) {
 	require.NoError(f, f.config.FS.RemoveAll("/raw"))
 }
 
-func TestRowsArePackedOnlyFromFormat5AndEarlierOnesStayReadable(t *testing.T) {
+func TestRowsArePackedOnlyFromFormat6AndEarlierOnesStayReadable(t *testing.T) {
 	t.Parallel()
 	const photoCount = 500
 	f := newFixtureWithFormat(t, 1, model.Format4)
@@ -76,7 +76,7 @@ func TestRowsArePackedOnlyFromFormat5AndEarlierOnesStayReadable(t *testing.T) {
 		require.Equal(t, 2*photoCount, versionCount)
 	})
 
-	f.requireCommit(indexcmd.Command{UpgradeFormat: model.Format5})
+	f.requireCommit(indexcmd.Command{UpgradeFormat: model.Format6})
 	for _, photos := range []map[string][]model.Pair{earlierPhotos, f.putPhotos(bucket, photoCount)} {
 		for key, headers := range photos {
 			require.Equal(t, headers, f.resolveObject("photos", key, model.LatestVersion).Attributes.Headers)

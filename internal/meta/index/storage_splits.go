@@ -31,12 +31,12 @@ func (x *Index) listSplitKeys() (rowKeys [][]byte, err error) {
 	return slices.CompactFunc(rowKeys, bytes.Equal), err
 }
 
-// addManifestSplits completes the results whose queries ask for splits. Before model.Format5 the next page may come
+// addManifestSplits completes the results whose queries ask for splits. Before model.Format6 the next page may come
 // from a member that ignores ManifestsQuery.Until.
 func (x *Index) addManifestSplits(v *view, queries []indexquery.Query, results []indexquery.QueryResult) {
 	for i := range results {
 		page := results[i].Manifests
-		if page != nil && queries[i].Manifests.MaxSplitCount > 0 && v.Format >= model.Format5 {
+		if page != nil && queries[i].Manifests.MaxSplitCount > 0 && v.Format >= model.Format6 {
 			rowKeys, err := x.listSplitKeys()
 			v.RecordError(err)
 			page.Splits = query.SelectManifestSplits(rowKeys, queries[i].Manifests.MaxSplitCount)

@@ -32,7 +32,7 @@ func (r *gatewayRegistry) recordReport(status statusapi.GatewayStatus, now time.
 	if r.reports == nil {
 		r.reports = map[model.GatewayID]gatewayReport{}
 	}
-	status.IsUp, status.Release = true, cmp.Or(status.Release, model.PreviousRelease)
+	status.IsUp, status.Release = true, cmp.Or(status.Release, model.OldestServedRelease)
 	r.reports[model.GatewayID{Name: status.Name, Address: status.Address}] = gatewayReport{status, now}
 }
 

@@ -190,7 +190,7 @@ func (p *Planner) hasInadequateStripes() bool {
 func (p *Planner) planStripes(now time.Time, view *View) (*wire.FlushCodingResponse, error) {
 	p.ready, p.needsGroups = nil, false
 	defer func() { p.hasWork.Store(len(p.ready) > 0) }()
-	if view.State.Format < model.Format5 {
+	if view.State.Format < model.Format6 {
 		return &wire.FlushCodingResponse{IsDrained: true}, nil
 	}
 	isHurried := now.Before(p.flushUntil) || (p.destinations != nil && p.hasInadequateStripes())

@@ -34,7 +34,7 @@ type fixture struct {
 func newFixture(t *testing.T, nodeCount, zoneCount int) *fixture {
 	f := &fixture{Planner: New(), t: t, now: time.Unix(1e9, 0)}
 	f.view = View{
-		State:    indexquery.State{Format: model.Format5, Generation: 1000},
+		State:    indexquery.State{Format: model.Format6, Generation: 1000},
 		Settings: model.NewSettings(0, 15*time.Minute),
 		Map:      ringtest.NewMap(t, 1, 3, newRegistrations(1, nodeCount, zoneCount)), ReadQueue: f.readQueue,
 		ReadGroupUsage: func() planner.Usage { return f.usage },

@@ -1,4 +1,4 @@
-// Package upgrade raises the cluster's format once no process of the previous release is left, and reports what
+// Package upgrade raises the cluster's format once no process of an earlier release is left, and reports what
 // prevents that. Gate decides without I/O, and Runner connects it to a leader.
 package upgrade
 
@@ -99,7 +99,7 @@ func listNodeBlockers(observed Observation) []statusapi.UpgradeBlocker {
 		switch {
 		case member.Release == "":
 			add(statusapi.BlockerDown, "meta", member.Name)
-		case member.Release == model.PreviousRelease:
+		case member.Release != model.Release:
 			add(statusapi.BlockerOutdated, "meta", member.Name)
 		case member.HeldFormat != 0 && member.HeldFormat < model.NewestFormat:
 			add(statusapi.BlockerHold, "meta", member.Name)

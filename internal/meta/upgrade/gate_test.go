@@ -54,7 +54,7 @@ func TestFormatRisesOnlyAfterAWholeQuietPeriod(t *testing.T) {
 func TestAnyOneMemberKeepsTheFormat(t *testing.T) {
 	for cause, release := range map[statusapi.BlockerCause]wire.MemberRelease{
 		statusapi.BlockerDown:     {},
-		statusapi.BlockerOutdated: {Release: model.PreviousRelease},
+		statusapi.BlockerOutdated: {Release: model.OldestServedRelease},
 		statusapi.BlockerHold:     {Release: model.Release, HeldFormat: model.OldestServedFormat},
 	} {
 		observed := newObservation(t)
@@ -76,6 +76,19 @@ func TestHeldStateFollowsAWholeQuietPeriod(t *testing.T) {
 	require.Equal(t, statusapi.UpgradeBlocked, repeatCheck(t, &gate, observed, 1).State)
 }
 
+func TestProcessesOfRelease050AreNamedAsOutdated(t *testing.T) {
+	const release = "0.5.0-dev"
+	observed := newObservation(t)
+	observed.Format, observed.Members[1].Release = model.Format5, release
+	checked := report{upgrade: repeatCheck(t, new(Gate), observed, 3*quietCheckCount), members: observed.Members}
+	status := &statusapi.Status{DataNodes: []statusapi.DataNodeStatus{{Name: "data-1", Release: release}}}
+	checked.addToStatus(status)
+	require.Equal(t, []statusapi.UpgradeBlocker{
+		{Cause: statusapi.BlockerOutdated, Role: "meta", Name: "meta-2"},
+		{Cause: statusapi.BlockerOutdated, Role: "data", Name: "data-1"},
+	}, status.Upgrade.Blockers)
+}
+
 func TestHoldOfTheNewestFormatDelaysNothing(t *testing.T) {
 	observed := newObservation(t)
 	observed.Members[0].HeldFormat = model.NewestFormat
@@ -94,11 +107,11 @@ func TestOutdatedNodesReplaceTheAnonymousCallerInTheStatus(t *testing.T) {
 	status = &statusapi.Status{}
 	for number := range maxAdviceNameCount + 2 {
 		status.DataNodes = append(status.DataNodes,
-			statusapi.DataNodeStatus{Name: fmt.Sprint("data-", number), Release: model.PreviousRelease})
+			statusapi.DataNodeStatus{Name: fmt.Sprint("data-", number), Release: model.OldestServedRelease})
 	}
 	checked.addToStatus(status)
 	require.Len(t, status.Upgrade.Blockers, len(status.DataNodes))
-	require.Regexp(t, `run release 0\.4\.0: data-0, .*, data-9, and 2 more$`, status.Advice[0].Problem)
+	require.Regexp(t, `do not run release 0\.6\.0: data-0, .*, data-9, and 2 more$`, status.Advice[0].Problem)
 }
 
 func TestFormatWaitsUntilEnoughDataNodesHaveATailFile(t *testing.T) {

@@ -32,7 +32,7 @@ func (r *report) addToStatus(status *statusapi.Status) {
 	}
 	upgrade.Blockers = slices.Clone(upgrade.Blockers)
 	for _, process := range status.ListProcesses() {
-		if process.Release == model.PreviousRelease && process.Role != "meta" {
+		if process.Release != "" && process.Release != model.Release && process.Role != "meta" {
 			upgrade.State = statusapi.UpgradeBlocked
 			upgrade.Blockers = append(upgrade.Blockers,
 				statusapi.UpgradeBlocker{Cause: statusapi.BlockerOutdated, Role: process.Role, Name: process.Name})
@@ -83,14 +83,13 @@ func listAdvice(upgrade *statusapi.Upgrade) (advice []statusapi.Advice) {
 			Remedy: remedy, Command: command,
 		})
 	}
-	add(statusapi.BlockerOutdated, "run release "+model.PreviousRelease, "restart them with the new binary", "")
+	add(statusapi.BlockerOutdated, "do not run release "+model.Release, "restart them with the new binary", "")
 	add(statusapi.BlockerDown, "are down", "start them with the new binary, or remove them from the cluster", "")
 	add(statusapi.BlockerNoLog, "cannot create a file for the recovery log",
 		"delete objects or other files on their disks, or repair their --log-dir", "")
 	if upgrade.State == statusapi.UpgradeHeld {
 		add(statusapi.BlockerHold, "have --hold-format",
-			"finalize the upgrade once you will not return to release "+model.PreviousRelease,
-			"photostore upgrade finalize")
+			"finalize the upgrade once you will not return to an earlier release", "photostore upgrade finalize")
 	}
 	return advice
 }

@@ -124,7 +124,7 @@ func (r *Runner) pollMembers(ctx context.Context, transport *rpc.Client) []Membe
 			if err == nil {
 				members[index].MemberRelease = *release
 			} else if rpc.IsUnknownMethod(err) {
-				members[index].Release = model.PreviousRelease
+				members[index].Release = model.OldestServedRelease
 			}
 		})
 	}

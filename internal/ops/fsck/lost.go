@@ -167,7 +167,7 @@ func (a *audit) findLostUploads(ctx context.Context, cursor []byte) (losses Loss
 }
 
 // WalkLostDeletions passes to visit the blobs that are pending deletion and have no valid copy, together with the nodes
-// that did not answer. It needs model.Format5.
+// that did not answer. It needs model.Format6.
 func WalkLostDeletions(
 	ctx context.Context, index Index, visit func(lost []*indexcmd.PurgeLostBlobs, unansweredNodes []*ring.Node) error,
 ) error {

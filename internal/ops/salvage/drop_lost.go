@@ -121,7 +121,7 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 		return report, err
 	}
 	// During a restore, the index purges the blobs of the backup at once.
-	if err := commitCommands(ctx, index, aborts); err != nil || isRestoring || state.Format < model.Format5 {
+	if err := commitCommands(ctx, index, aborts); err != nil || isRestoring || state.Format < model.Format6 {
 		return report, err
 	}
 	return report, purgeLostDeletions(ctx, index, options.IgnoresUnreachableNodes)

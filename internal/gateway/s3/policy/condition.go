@@ -118,7 +118,7 @@ func (p *parser) parseConditions(blocks map[string]json.RawMessage) (conditions 
 			}
 			isFormat4 := (name == "StringEquals" || name == "StringLike") &&
 				(parsed.key.kind == keyPrefix || parsed.key.kind == keyDelimiter)
-			p.policy.needsFormat5 = p.policy.needsFormat5 || !isFormat4
+			p.policy.needsFormat6 = p.policy.needsFormat6 || !isFormat4
 			conditions = append(conditions, parsed)
 		}
 	}
@@ -138,7 +138,7 @@ func parseOperator(name string) (parsed condition, isKnown bool) {
 }
 
 func (p *parser) addValue(parsed *condition, value scalar) error {
-	p.policy.needsFormat5 = p.policy.needsFormat5 || !value.isString
+	p.policy.needsFormat6 = p.policy.needsFormat6 || !value.isString
 	switch parsed.valueType {
 	case typeString:
 		text, err := p.parseTemplate(value.text, parsed.hasWildcards)

@@ -36,7 +36,7 @@ func (p *parser) parseTemplate(source string, hasWildcards bool) (template, erro
 		if !hasVariable {
 			return parsed, nil
 		}
-		p.policy.needsFormat5 = true
+		p.policy.needsFormat6 = true
 		name, remainder, isClosed := strings.Cut(after, "}")
 		switch key, isKnown := parseKey(name); {
 		case p.forbidsVariables:

@@ -28,7 +28,7 @@ const (
 // Policy is a parsed policy. It is immutable. A nil Policy has no statements.
 type Policy struct {
 	statements   []statement
-	needsFormat5 bool
+	needsFormat6 bool
 }
 
 type statement struct {
@@ -125,7 +125,7 @@ func (p *parser) parseStatement(source *statementDocument) (parsed statement, er
 	case len(resources) == 0 || (source.Resource != nil && source.NotResource != nil):
 		return parsed, newMalformedError("a policy statement needs either Resource or NotResource")
 	}
-	p.policy.needsFormat5 = p.policy.needsFormat5 || parsed.isDeny || parsed.negatesResources || source.NotAction != nil
+	p.policy.needsFormat6 = p.policy.needsFormat6 || parsed.isDeny || parsed.negatesResources || source.NotAction != nil
 	if parsed.principals, err = p.parseStatementPrincipals(source, parsed.isDeny); err != nil {
 		return parsed, err
 	}
@@ -184,7 +184,7 @@ func (p *parser) parseActions(patterns []string) (set actionSet, err error) {
 		switch strings.ToLower(pattern) {
 		case "s3:getobject", "s3:getobjectversion", "s3:listbucket", "s3:getbucketlocation":
 		default:
-			p.policy.needsFormat5 = true
+			p.policy.needsFormat6 = true
 		}
 	}
 	return set, nil
@@ -207,8 +207,8 @@ func (s *statement) needsFacts(facts Facts) bool {
 	return slices.ContainsFunc(s.conditions, func(c condition) bool { return c.key.fact&facts != 0 })
 }
 
-// NeedsFormat5 reports whether release 0.4.0 would fail to parse the policy, and so ignore all of it.
-func (p *Policy) NeedsFormat5() bool { return p.needsFormat5 }
+// NeedsFormat6 reports whether release 0.5.0 would fail to parse the policy, and so ignore all of it.
+func (p *Policy) NeedsFormat6() bool { return p.needsFormat6 }
 
 // NeedsFacts reports whether a condition depends on any of facts.
 func (p *Policy) NeedsFacts(facts Facts) bool {

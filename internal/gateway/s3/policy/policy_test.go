@@ -109,7 +109,7 @@ func TestDenialThatCannotApplyIsRefused(t *testing.T) {
 func TestPolicyKnowsItsFormatAndWhetherItIsPublic(t *testing.T) {
 	for _, test := range []struct {
 		variant                []string
-		needsFormat5, isPublic bool
+		needsFormat6, isPublic bool
 	}{
 		{nil, false, true},
 		{[]string{`"*"`, `{"AWS":["*"]}`}, false, true},
@@ -133,7 +133,7 @@ func TestPolicyKnowsItsFormatAndWhetherItIsPublic(t *testing.T) {
 	} {
 		parsed, err := parseVariant(test.variant...)
 		require.NoError(t, err, test.variant)
-		require.Equal(t, test.needsFormat5, parsed.NeedsFormat5(), test.variant)
+		require.Equal(t, test.needsFormat6, parsed.NeedsFormat6(), test.variant)
 		require.Equal(t, test.isPublic, parsed.IsPublic(), test.variant)
 	}
 }

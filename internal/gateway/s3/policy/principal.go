@@ -67,7 +67,7 @@ func (p *parser) parsePrincipals(data json.RawMessage, isDeny bool) (set princip
 	} else if decodeStrictly(data, &names) != nil || len(names.AWS) == 0 {
 		return set, apierror.Unsupported(`a policy Principal other than "*" or {"AWS": ARNs}`)
 	}
-	p.policy.needsFormat5 = p.policy.needsFormat5 || !slices.Equal(names.AWS, []string{"*"})
+	p.policy.needsFormat6 = p.policy.needsFormat6 || !slices.Equal(names.AWS, []string{"*"})
 	for _, name := range names.AWS {
 		accessKeyID, isAccessKey := model.ParsePrincipalARN(name)
 		switch {

@@ -29,7 +29,7 @@ func (t *Transaction) checkAccess(command *indexcmd.Command) error {
 			"the access key may not change tags, because the bucket %q does not have versioning enabled", bucket.Name)
 	}
 	switch {
-	case t.Format < model.Format5:
+	case t.Format < model.Format6:
 		return nil
 	case command.PolicyVersion != model.SumPolicyVersions(accessKey, bucket):
 		return indexcmd.ErrPolicyChanged
@@ -56,11 +56,11 @@ func (t *Transaction) checkExpectedTags(update *indexcmd.UpdateObject) error {
 
 // changePolicy checks a command that replaces a document of bucket, and counts it if it changes the policy in effect.
 func (t *Transaction) changePolicy(bucket *model.Bucket, command *indexcmd.UpdateBucket) error {
-	isPolicy, hasFormat5 := command.DocumentKind == model.DocumentPolicy, t.Format >= model.Format5
-	if hasFormat5 && (isPolicy || command.DocumentKind == model.DocumentPublicAccessBlock) {
+	isPolicy, hasFormat6 := command.DocumentKind == model.DocumentPolicy, t.Format >= model.Format6
+	if hasFormat6 && (isPolicy || command.DocumentKind == model.DocumentPublicAccessBlock) {
 		bucket.PolicyVersion++
 	}
-	if isPolicy && len(command.Document) > 0 && (!hasFormat5 || !command.IsPrivatePolicy) {
+	if isPolicy && len(command.Document) > 0 && (!hasFormat6 || !command.IsPrivatePolicy) {
 		return bucket.CheckNewPublicPolicy()
 	}
 	return nil

@@ -69,7 +69,7 @@ func (t *Transaction) createBucket(bucket model.Bucket) error {
 	if t.exceedsBucketLimit(&bucket) {
 		return model.Errorf(model.CodeTooManyBuckets, "the cluster has %d buckets, which is the limit", maxBucketCount)
 	}
-	if t.Format < model.Format5 {
+	if t.Format < model.Format6 {
 		bucket.Lock, bucket.Quota, bucket.Inventories = model.BucketLock{}, model.Footprint{}, nil
 	}
 	if err := t.validateBucket(&bucket); err != nil {
@@ -211,7 +211,7 @@ func (t *Transaction) updateBucket(command *indexcmd.UpdateBucket) error {
 	if command.SetLifecycle {
 		bucket.Lifecycle = command.Lifecycle
 	}
-	if command.DocumentKind == model.DocumentNotification && t.Format >= model.Format5 {
+	if command.DocumentKind == model.DocumentNotification && t.Format >= model.Format6 {
 		if err := t.checkNotificationRules(command.Notifications); err != nil {
 			return err
 		}
@@ -292,7 +292,7 @@ func (t *Transaction) createAccessKey(key model.AccessKey) error {
 			"the cluster has %d access keys, which is the limit", maxAccessKeyCount)
 	}
 	key.CreatedAt = t.batch.time
-	if t.Format < model.Format5 {
+	if t.Format < model.Format6 {
 		key.Role, key.Limits = nil, model.RateLimits{}
 	}
 	t.editConfig()

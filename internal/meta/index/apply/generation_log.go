@@ -6,7 +6,7 @@ import (
 	"photostore/internal/meta/index/rows"
 )
 
-// The generation log has a record for each of the last DeletionLogGenerations. From model.Format5 on it keeps a sample
+// The generation log has a record for each of the last DeletionLogGenerations. From model.Format6 on it keeps a sample
 // of the earlier ones, so that `photostore check-erased` need not wait for deletes that follow an old time by days.
 const (
 	// sampledGenerationInterval is an hour, and sampledGenerations 43 days, at the default grace period.
@@ -30,7 +30,7 @@ func (t *Transaction) recordGenerationEnd() {
 	t.setRecord(encodeGenerationKey(t.Generation), end)
 	switch expired := t.Generation - DeletionLogGenerations; {
 	case t.Generation < DeletionLogGenerations:
-	case t.Format < model.Format5:
+	case t.Format < model.Format6:
 		t.deleteRow(encodeGenerationKey(expired))
 	case expired%sampledGenerationInterval != 0:
 		t.mergeGenerationEnd(expired)

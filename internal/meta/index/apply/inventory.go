@@ -16,7 +16,7 @@ const (
 
 // changeInventory edits bucket, which is a copy. change may be nil.
 func (t *Transaction) changeInventory(bucket *model.Bucket, change *indexcmd.InventoryChange) error {
-	if change == nil || t.Format < model.Format5 {
+	if change == nil || t.Format < model.Format6 {
 		return nil
 	}
 	previous := bucket.FindInventory(change.ID)

@@ -20,7 +20,7 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 		t.advanceClock(command)
 	case command.PurgeBlobs:
 		t.purgeBlobs()
-	case command.PurgeLostBlobs != nil && t.Format >= model.Format5:
+	case command.PurgeLostBlobs != nil && t.Format >= model.Format6:
 		t.purgeLostBlobs(command.PurgeLostBlobs)
 	case command.DropSession != 0:
 		t.dropSession(command.DropSession)
@@ -43,9 +43,9 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 		t.trimChanges(command.TrimChanges)
 	case len(command.QueueBlobs) > 0 && t.Format >= model.Format5:
 		return t.queueBlobs(command.QueueBlobs)
-	case command.TransitionVersion != nil && t.Format >= model.Format5:
+	case command.TransitionVersion != nil && t.Format >= model.Format6:
 		t.transitionVersion(command.TransitionVersion)
-	case command.SetLifecycleProgress != nil && t.Format >= model.Format5:
+	case command.SetLifecycleProgress != nil && t.Format >= model.Format6:
 		t.LifecycleProgress = command.SetLifecycleProgress.Shares
 	case command.ExpireVersion != nil:
 		expiry := command.ExpireVersion

@@ -73,7 +73,7 @@ func (t *Transaction) assignLock(m *mutation, version *model.Object) {
 
 // editLock applies the fields of command to the lock of m.edited.
 func (t *Transaction) editLock(m *mutation, command *indexcmd.UpdateObject) error {
-	if t.Format < model.Format5 || (command.Retention == nil && command.LegalHold == model.LegalHoldNone) {
+	if t.Format < model.Format6 || (command.Retention == nil && command.LegalHold == model.LegalHoldNone) {
 		return nil
 	}
 	lock := &m.edited.Lock

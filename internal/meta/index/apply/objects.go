@@ -31,7 +31,7 @@ func (t *Transaction) addObject(
 		if err := t.applySelfCopy(key, command.Source, object); err != nil {
 			return err
 		}
-		if command.SharedSource != nil && t.Format >= model.Format5 {
+		if command.SharedSource != nil && t.Format >= model.Format6 {
 			err = t.shareSourceBlobs(&put, command.SharedSource)
 		} else {
 			err = t.linkUploadedBlobs(key.ObjectKey, command.Upload, object, command.Placement)
@@ -253,7 +253,7 @@ func (t *Transaction) rewriteObject(command *indexcmd.RewriteObject) (result ind
 		if err := t.checkRestoredBlobs(key.current.Blobs); err != nil {
 			return err
 		}
-		if t.Format >= model.Format5 {
+		if t.Format >= model.Format6 {
 			rewrite.source = inheritLabel(&object, &key.current.Object, true)
 		} else {
 			// The blobs pass to the new version, so the replaced one releases none.

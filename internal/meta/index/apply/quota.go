@@ -33,7 +33,7 @@ func (m *mutation) measureGrowth() (growth model.Footprint) {
 
 // checkUploadGrowth returns the growth of upload if a command adds byteCount to it. It writes nothing.
 func (t *Transaction) checkUploadGrowth(upload *rows.Upload, byteCount int64) (growth model.Footprint, _ error) {
-	if t.Format < model.Format5 || upload.Upload.IsInternal {
+	if t.Format < model.Format6 || upload.Upload.IsInternal {
 		return growth, nil
 	}
 	growth.Bytes = byteCount

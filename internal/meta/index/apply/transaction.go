@@ -277,7 +277,7 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		err = t.deleteBucket(*command.DeleteBucket)
 	case command.CreateAccessKey != nil:
 		err = t.createAccessKey(*command.CreateAccessKey)
-	case command.UpdateAccessKey != nil && t.Format >= model.Format5:
+	case command.UpdateAccessKey != nil && t.Format >= model.Format6:
 		err = t.updateAccessKey(command.UpdateAccessKey)
 	case command.RevokeAccessKey != nil:
 		err = t.revokeAccessKey(*command.RevokeAccessKey)
@@ -287,9 +287,9 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		err = t.changeMap(command.MapChange)
 	case command.UpdateMirror != nil && t.Format >= model.Format3:
 		return t.updateMirror(command.UpdateMirror)
-	case command.UpdateDestination != nil && t.Format >= model.Format5:
+	case command.UpdateDestination != nil && t.Format >= model.Format6:
 		err = t.updateDestination(command.UpdateDestination)
-	case command.AcknowledgeEvents != nil && t.Format >= model.Format5:
+	case command.AcknowledgeEvents != nil && t.Format >= model.Format6:
 		t.acknowledgeEvents(command.AcknowledgeEvents)
 	case command.SetClock != nil && t.Format >= model.Format5:
 		return t.setClock(command.SetClock)
@@ -301,7 +301,7 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		t.abandonLogNodes(command.AbandonLogNodes)
 	case command.AddStripe != nil && t.Format >= model.Format5:
 		err = t.addStripe(command.AddStripe)
-	case command.RecordInventory != nil && t.Format >= model.Format5:
+	case command.RecordInventory != nil && t.Format >= model.Format6:
 		t.recordInventory(command.RecordInventory)
 	case command.Maintenance != nil:
 		err = t.applyMaintenance(command.Maintenance)

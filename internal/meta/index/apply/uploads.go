@@ -45,7 +45,7 @@ func (t *Transaction) createUpload(command *indexcmd.CreateUpload) (result index
 		}
 	}
 	var growth model.Footprint
-	if t.Format >= model.Format5 && !upload.IsInternal {
+	if t.Format >= model.Format6 && !upload.IsInternal {
 		growth.Objects = 1
 	}
 	if err := t.checkQuota(bucket, growth); err != nil {

@@ -139,7 +139,7 @@ func (s *lifecycleScan) planProgress(v *query.View, elapsed time.Duration) []*in
 		shares = nil
 	}
 	isDue := len(s.shards) == 0 || elapsed >= s.nextProgressAt
-	if v.Format < model.Format5 || !isDue || slices.Equal(shares, v.LifecycleProgress) {
+	if v.Format < model.Format6 || !isDue || slices.Equal(shares, v.LifecycleProgress) {
 		return nil
 	}
 	s.nextProgressAt = elapsed + progressInterval

@@ -8,7 +8,7 @@
 //
 // # Format: packed rows
 //
-// From format 5 on, a member packs the keys of the tables `n` to `v` when it writes a table file, and the manifests
+// From format 6 on, a member packs the keys of the tables `n` to `v` when it writes a table file, and the manifests
 // in `o` and `v` when a command writes them. Checksums cover the unpacked rows, so members may differ in which rows
 // are packed.
 //
