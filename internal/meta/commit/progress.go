@@ -30,6 +30,43 @@ type memory struct {
 	nextPollAt      time.Time
 }
 
+// isConfirmed reports whether entry is in the log of a leader whose term is confirmed. It is the only test of that.
+func (c *Core) isConfirmed(published *summary, group uint64, entry model.EntryID) bool {
+	switch term := published.confirmedTerm; {
+	case published.group != group || term < max(entry.Term, 1):
+		return false
+	case term == entry.Term:
+		return true
+	default:
+		// An earlier term may be a branch that this leader lacks, unless one log has entries of both.
+		history := c.config.Storage.GetHistory()
+		isConfirmedTerm := func(start model.EntryID) bool { return start.Term == term }
+		return slices.ContainsFunc(history.TermStarts, isConfirmedTerm) && !history.Contradicts(entry)
+	}
+}
+
+// CheckReady returns nil if the next leader can inherit the confirmation from this member, so that another one may
+// stop. It follows a read barrier. A group that waits for the data nodes has no confirmation to lose, and is ready,
+// because an operator may start them only after its members.
+func (c *Core) CheckReady() (err error) {
+	c.runLocked(func() {
+		published := c.published.Load()
+		if !c.isConfirmed(published, c.status.Witness.Group, c.status.Witness.GetEntryID()) {
+			if published.problem == nil {
+				err = errUnconfirmed
+			}
+		} else if slices.Contains(c.status.Voters, c.config.Address) && !c.remembersConfirmation() {
+			err = model.Errorf(model.CodeUnavailable, "the metadata node has not caught up since its start")
+		}
+	})
+	return err
+}
+
+// remembersConfirmation reports whether this voter counts towards the inheritance of the next leader that it elects.
+func (c *Core) remembersConfirmation() bool {
+	return c.memory.voterID != 0 && c.memory.voterID == c.status.QuorumReadID
+}
+
 // HandleProgress serves wire.MethodPushProgress.
 func (c *Core) HandleProgress(progress *wire.LogProgress) {
 	c.update(func() {
@@ -98,8 +135,8 @@ func (c *Core) describeInheritance(request *wire.ProgressRequest) (*wire.LogProg
 		return nil, model.Errorf(model.CodeUnavailable, "the metadata node at %s knows no leader of term %d",
 			c.config.Address, request.Term)
 	}
-	if m := &c.memory; c.status.HasElectedLeader && m.voterID != 0 && m.voterID == c.status.QuorumReadID {
-		return new(m.confirmed), nil
+	if c.status.HasElectedLeader && c.remembersConfirmation() {
+		return new(c.memory.confirmed), nil
 	}
 	return &wire.LogProgress{}, nil
 }

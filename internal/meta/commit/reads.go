@@ -73,17 +73,18 @@ func (c *Core) findLastChange(query *indexquery.Query, viewIndex model.LogIndex)
 func (c *Core) AnswerQuorumRead(
 	request *quorumread.Request, answer func() (*quorumread.Response, error),
 ) (*quorumread.Response, error) {
-	status := c.config.Member.GetStatus()
-	// Raft keeps every commit in the log of a member that has run since a confirmed term.
-	if !c.isSatisfied(&waiter{group: status.Witness.Group}) {
-		return nil, errUnconfirmed
-	}
+	status, published := c.config.Member.GetStatus(), c.published.Load()
 	if err := CheckIndexesAgree(&status); err != nil {
 		return nil, err
 	}
 	response, err := answer()
 	if err != nil {
 		return nil, err
+	}
+	// The probe speaks for the whole log, in which the leader of an unconfirmed term may have overwritten a stored
+	// entry. So the log is checked after the probe was read, against a confirmation from before.
+	if !c.isConfirmed(published, response.Applied.Group, c.config.Storage.GetHistory().GetLastEntry()) {
+		return nil, errUnconfirmed
 	}
 	c.observeWitness(request.Witness, &status)
 	if storedIndex := c.GetStoredIndex(); response.Applied.Index > storedIndex {

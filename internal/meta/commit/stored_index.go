@@ -76,8 +76,9 @@ func (c *Core) DescribeState(state indexquery.State) indexquery.State {
 
 // waiter is a response that is ready, except that its term must be confirmed and its entry stored.
 type waiter struct {
-	group, term uint64
-	index       model.LogIndex
+	// applied is the last entry of the response's view.
+	applied model.Witness
+	index   model.LogIndex
 	// isCommit makes it wait for Core.copiedIndex.
 	isCommit bool
 	// isDelete is wire.CommitRequest.HasOnlyDeletes.
@@ -94,7 +95,7 @@ func (c *Core) AwaitStored(index model.LogIndex, timeout time.Duration, done fun
 
 func (c *Core) addWaiter(added waiter, timeout time.Duration) {
 	status := c.config.Member.GetStatus()
-	added.group, added.term = status.Witness.Group, status.Witness.Term
+	added.applied = status.Witness
 	if err := CheckIndexesAgree(&status); err != nil || (!added.isCommit && c.isSatisfied(&added)) {
 		added.done(err)
 		return
@@ -115,8 +116,8 @@ func (c *Core) addWaiter(added waiter, timeout time.Duration) {
 
 // isSatisfied needs the mutex only for a commit.
 func (c *Core) isSatisfied(w *waiter) bool {
-	switch published := c.published.Load(); {
-	case published.group != w.group || published.confirmedTerm < max(w.term, 1):
+	switch {
+	case !c.isConfirmed(c.published.Load(), w.applied.Group, w.applied.GetEntryID()):
 		return false
 	case w.isCommit:
 		return w.index <= c.copiedIndex
@@ -136,7 +137,7 @@ func (c *Core) releaseWaiter(w *waiter, now time.Time) bool {
 		if published.problem == nil && now.Before(w.deadline) {
 			return false
 		}
-		if err = published.problem; published.confirmedTerm < w.term {
+		if err = published.problem; !c.isConfirmed(published, w.applied.Group, w.applied.GetEntryID()) {
 			err = cmp.Or(err, errUnconfirmed)
 		} else if err == nil {
 			err = model.Errorf(model.CodeUnavailable, "the data nodes have not stored log entry %d in time", w.index)

@@ -209,7 +209,8 @@ func (c *Core) requestOldConfirmation(address string, term uint64, done func(*wi
 // pollOldLeader asks for the confirmation of a leader that pushes no progress.
 func (c *Core) pollOldLeader() {
 	m, term := &c.memory, c.status.Term
-	if m.isPollingLeader || m.confirmed.Term == term || c.status.Leader == "" || c.status.Leader == c.config.Address ||
+	isCurrent := m.confirmed.Term == term && m.voterID == c.status.QuorumReadID
+	if m.isPollingLeader || isCurrent || c.status.Leader == "" || c.status.Leader == c.config.Address ||
 		m.problemTerm == term && m.sequence > 0 || c.config.ReadClock().Before(m.nextPollAt) ||
 		c.config.Index.GetState().Format >= model.Format5 {
 		return

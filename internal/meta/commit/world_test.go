@@ -298,6 +298,11 @@ func (m *member) lookUp(key string) *error {
 
 func (m *member) lookUpInQuorum(key string) {
 	m.catchUp()
+	_ = m.answerQuorumRead(key) // A refusal is always right.
+}
+
+// answerQuorumRead answers from the entries that the member has applied.
+func (m *member) answerQuorumRead(key string) error {
 	request := &quorumread.Request{Lookups: []indexquery.ResolveQuery{{Key: key}}}
 	response, err := m.core.AnswerQuorumRead(request, func() (*quorumread.Response, error) {
 		return &quorumread.Response{Applied: m.status.Witness, State: m.GetState()}, nil
@@ -305,6 +310,7 @@ func (m *member) lookUpInQuorum(key string) {
 	if err == nil && len(response.Unstored) == 0 {
 		m.recordLookup(m.getLog(), key, response.State)
 	}
+	return err
 }
 
 // replaceTail gives the node an empty file, which it reports to the leaders.

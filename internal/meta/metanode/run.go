@@ -189,7 +189,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.registerControllerHandlers(server)
 	controller.RegisterMirrorMetrics(config.Metrics, n.readClusterTime, n.index.ListMirrors)
 	config.Metrics.MustRegister(controller.NewCollector(n.controller.Load), upgrade.NewCollector(n.buildLocalStatus))
-	config.SetReadinessCheck(n.group.CheckReady)
+	config.SetReadinessCheck(func() error { return cmp.Or(n.group.CheckReady(), n.commits.CheckReady()) })
 
 	ctx, stop := context.WithCancelCause(ctx)
 	var workers sync.WaitGroup
