@@ -70,6 +70,8 @@ func newDestination(config DestinationConfig, concurrency int) *destination {
 		BaseEndpoint: &config.Endpoint, UsePathStyle: true, Region: config.Region, Retryer: aws.NopRetryer{},
 		Credentials: provider, HTTPClient: guardedClient{httpClient}, HTTPSignerV4: signer,
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ContinueHeaderThresholdBytes: -1,
+		// A photostore orders one client's writes by their dates, so these must come from the clock of sendRequest.
+		DisableClockSkewCorrection: true,
 	})
 	return &destination{
 		DestinationConfig: config, client: client, httpClient: httpClient, signer: signer, maxPutSize: 5 << 30,

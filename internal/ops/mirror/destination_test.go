@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,4 +69,33 @@ func TestRecreatedBucketGetsVersioningAfterItsFirstCopies(t *testing.T) {
 	bucket.hasObject.Store(true)
 	require.NoError(t, newDestination(config, 1).recreateBucket(t.Context(), "copy", source))
 	require.True(t, bucket.hasVersioning.Load())
+}
+
+func TestEveryRequestIsSignedByTheClockOfTheHost(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{-10 * time.Minute, 10 * time.Minute} {
+		dates := make(chan string, 4)
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			dates <- request.Header.Get("X-Amz-Date")
+			writer.Header().Set("Date", time.Now().Add(skew).UTC().Format(http.TimeFormat))
+			if request.Method == http.MethodDelete {
+				writer.WriteHeader(http.StatusNoContent)
+				return
+			}
+			writer.WriteHeader(http.StatusNotFound)
+			fmt.Fprint(writer, "<Error><Code>NoSuchKey</Code></Error>")
+		}))
+		t.Cleanup(server.Close)
+		config := DestinationConfig{Endpoint: server.URL, Region: defaultRegion, AccessKeyID: "a", SecretAccessKey: "b"}
+		store, startedAt := newDestination(config, 1), time.Now().Truncate(time.Second)
+		// Each call sends one request through the SDK's client, and one through sendRequest.
+		for range 2 {
+			require.NoError(t, store.deleteObject(t.Context(), location{"photos", "photo"}))
+		}
+		for range cap(dates) {
+			signedAt, err := time.Parse("20060102T150405Z", <-dates)
+			require.NoError(t, err)
+			require.WithinRange(t, signedAt, startedAt, time.Now())
+		}
+	}
 }
