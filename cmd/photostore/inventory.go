@@ -173,25 +173,19 @@ func (c *inventoryRunCommand) useIndexCopy(
 	if err != nil {
 		return err
 	}
-	directory, err := os.MkdirTemp("", "photostore-inventory-")
-	if err != nil {
-		return err
-	}
-	config, state := index.Config{Directory: directory, CacheBytes: inventoryCacheBytes}, client.GetState()
+	config, state := index.Config{CacheBytes: inventoryCacheBytes}, client.GetState()
 	if c.From != "" {
 		source := archive.Source{Directory: c.From, RecoveryKey: recoveryKey, OnProgress: func(uint64, uint64) {}}
-		err = source.UseIndex(ctx, config, use)
-	} else {
-		// The leader has the least capacity to spare.
-		followers := slices.DeleteFunc(slices.Clone(state.Members),
-			func(address string) bool { return address == state.Leader })
-		if len(followers) < len(state.Members) {
-			followers = append(followers, state.Leader)
-		}
-		writer := archive.BackupWriter{Transport: client.GetTransport(), Operator: getOperator()}
-		err = writer.UseCurrentIndex(ctx, followers, config, use)
+		return source.UseIndex(ctx, config, use)
 	}
-	return errors.Join(err, os.RemoveAll(directory))
+	// The leader has the least capacity to spare.
+	followers := slices.DeleteFunc(slices.Clone(state.Members),
+		func(address string) bool { return address == state.Leader })
+	if len(followers) < len(state.Members) {
+		followers = append(followers, state.Leader)
+	}
+	writer := archive.BackupWriter{Transport: client.GetTransport(), Operator: getOperator()}
+	return writer.UseCurrentIndex(ctx, followers, config, use)
 }
 
 func (j inventoryJob) writeReport(

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -69,17 +68,13 @@ func (f *outputFlags) getReportOutput() *os.File {
 	return os.Stdout
 }
 
-// previewRestore builds the index in a temporary directory, and changes nothing in the cluster.
+// previewRestore builds the index in temporary files, and changes nothing in the cluster.
 func (c *restoreCommand) previewRestore(ctx context.Context, recoveryKey *archive.RecoveryKey) error {
 	client, err := c.connect()
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	scratchDirectory, err := os.MkdirTemp("", "photostore-restore-")
-	if err != nil {
-		return err
-	}
 	printProgress := newProgressPrinter()
 	source := archive.Source{
 		Directory: c.Directory, Until: c.Until.Time, RecoveryKey: recoveryKey, OnEarlyEnd: c.printEarlyEnd,
@@ -88,7 +83,7 @@ func (c *restoreCommand) previewRestore(ctx context.Context, recoveryKey *archiv
 		},
 	}
 	var report lossReport
-	err = source.UseIndex(ctx, index.Config{Directory: scratchDirectory}, func(rebuilt *index.Index) (err error) {
+	err = source.UseIndex(ctx, index.Config{}, func(rebuilt *index.Index) (err error) {
 		local := localIndex{rebuilt, rebuilt.GetMap(), client.GetTransport()}
 		// A running cluster knows where the blobs have moved since.
 		if current, err := client.RefreshMap(ctx); err == nil {
@@ -98,7 +93,7 @@ func (c *restoreCommand) previewRestore(ctx context.Context, recoveryKey *archiv
 		report.LogIndex = rebuilt.GetPosition().Index
 		return err
 	})
-	if err := errors.Join(err, os.RemoveAll(scratchDirectory)); err != nil {
+	if err != nil {
 		return err
 	}
 	if c.JSON {

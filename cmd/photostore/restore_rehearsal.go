@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 	"sync/atomic"
 
 	"photostore/internal/base/wait"
@@ -33,11 +32,6 @@ func (c *restoreCommand) rehearseRestore(
 			known.Store(state)
 		}
 	})
-	scratchDirectory, err := os.MkdirTemp("", "photostore-restore-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(scratchDirectory)
 	printProgress := newProgressPrinter()
 	source := restore.Source{
 		AcceptsLoss: c.AcceptLoss, Transport: transport, CheckCluster: credentials.CheckCluster,
@@ -46,8 +40,7 @@ func (c *restoreCommand) rehearseRestore(
 		OnProgress:         func(description string) { printProgress("%s", description) },
 	}
 	var report rehearsalReport
-	config := index.Config{Directory: scratchDirectory}
-	err = source.UseIndex(ctx, config, func(rebuilt restore.Result) (err error) {
+	err := source.UseIndex(ctx, index.Config{}, func(rebuilt restore.Result) (err error) {
 		report.LogIndex = rebuilt.Index.GetPosition().Index
 		report.Checksum, err = rebuilt.Index.ComputeRowChecksum(ctx)
 		return err

@@ -82,14 +82,9 @@ func (c *restoreCommand) rewindObjects(ctx context.Context, recoveryKey *archive
 	if source.ClockResetIndex, err = c.findClockReset(ctx, client); err != nil {
 		return err
 	}
-	scratchDirectory, err := os.MkdirTemp("", "photostore-restore-")
-	if err != nil {
-		return err
-	}
-	err = source.UseIndex(ctx, index.Config{Directory: scratchDirectory}, func(former *index.Index) error {
+	return source.UseIndex(ctx, index.Config{}, func(former *index.Index) error {
 		return c.applyFormerIndex(ctx, client, former)
 	})
-	return errors.Join(err, os.RemoveAll(scratchDirectory))
 }
 
 // findClockReset returns archive.Source.ClockResetIndex, if the clocks are fit to select a prefix of the log.

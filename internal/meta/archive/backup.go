@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,14 +25,18 @@ type BackupWriter struct {
 	PublicKey *PublicKey
 }
 
+func (w BackupWriter) newReceiver(files vfs.FS) checkpoint.Receiver {
+	return checkpoint.Receiver{
+		FS: files, Client: w.Transport, Verifier: index.CheckpointVerifier{}, Operator: w.Operator,
+		CallTimeout: backupCallTimeout,
+	}
+}
+
 // WriteBackup is checkpoint.Receiver.WriteBackup.
 func (w BackupWriter) WriteBackup(
 	ctx context.Context, addresses []string, directory string, mustBeCurrent bool,
 ) (_ *checkpoint.Backup, err error) {
-	receiver := checkpoint.Receiver{
-		FS: vfs.Default, Client: w.Transport, Verifier: index.CheckpointVerifier{}, Operator: w.Operator,
-		CallTimeout: backupCallTimeout,
-	}
+	receiver := w.newReceiver(vfs.Default)
 	if w.PublicKey != nil {
 		if receiver.FS, err = newEncryptingFS(directory, w.PublicKey); err != nil {
 			return nil, err
@@ -42,20 +45,19 @@ func (w BackupWriter) WriteBackup(
 	return receiver.WriteBackup(ctx, addresses, directory, mustBeCurrent)
 }
 
-// UseCurrentIndex downloads a current checkpoint into config.Directory, passes its index to use, and removes that
-// directory. PublicKey must be nil.
+// UseCurrentIndex downloads a current checkpoint into an index.UseTemporary, and passes it to use.
 func (w BackupWriter) UseCurrentIndex(
 	ctx context.Context, addresses []string, config index.Config, use func(*index.Index) error,
 ) error {
 	return index.UseTemporary(config, func(copied *index.Index) error {
-		directory := filepath.Join(config.Directory, "download")
-		backup, err := w.WriteBackup(ctx, addresses, directory, true)
+		files, directory := copied.GetStagingDirectory()
+		backup, err := w.newReceiver(files).WriteBackup(ctx, addresses, directory, true)
 		if err != nil {
 			return err
 		}
 		position := model.AppliedPosition{Index: backup.Index, Record: backup.Record}
-		files := checkpoint.GetFilesDirectory(vfs.Default, directory)
-		if _, err := replica.InstallWithTail(copied, vfs.Default, files, position); err != nil {
+		filesDirectory := checkpoint.GetFilesDirectory(files, directory)
+		if _, err := replica.InstallWithTail(copied, files, filesDirectory, position); err != nil {
 			return err
 		}
 		return use(copied)

@@ -3,10 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/consensus/checkpoint"
@@ -35,7 +32,7 @@ type Source struct {
 	OnHistory func(model.History)
 }
 
-// UseIndex builds the state in config.Directory, passes it to use, and removes that directory.
+// UseIndex builds the state in an index.UseTemporary, and passes it to use.
 func (s Source) UseIndex(ctx context.Context, config index.Config, use func(*index.Index) error) (err error) {
 	plan := replayPlan{checkpoint: storedCheckpoint{directory: s.Directory}}
 	if isArchive(s.Directory) {
@@ -52,12 +49,13 @@ func (s Source) UseIndex(ctx context.Context, config index.Config, use func(*ind
 		s.OnEarlyEnd(plan.chain.UpdatedAt)
 	}
 	return index.UseTemporary(config, func(rebuilt *index.Index) error {
-		stagedDirectory := filepath.Join(config.Directory, "staged")
-		position, err := s.stageBackup(ctx, plan.checkpoint.directory, stagedDirectory)
+		files, stagedDirectory := rebuilt.GetStagingDirectory()
+		decrypting := encryptedFS{FS: files, backupDirectory: plan.checkpoint.directory, recoveryKey: s.RecoveryKey}
+		position, err := checkpoint.StageBackup(ctx, decrypting, plan.checkpoint.directory, stagedDirectory)
 		if err != nil {
 			return fmt.Errorf("%s: %w", plan.checkpoint.directory, err)
 		}
-		history, err := replica.InstallWithTail(rebuilt, vfs.Default, stagedDirectory, position)
+		history, err := replica.InstallWithTail(rebuilt, files, stagedDirectory, position)
 		if err != nil {
 			return err
 		}
@@ -77,11 +75,6 @@ func (s Source) UseIndex(ctx context.Context, config index.Config, use func(*ind
 		}
 		return use(rebuilt)
 	})
-}
-
-func (s Source) stageBackup(ctx context.Context, directory, stagedDirectory string) (model.AppliedPosition, error) {
-	fileSystem := encryptedFS{FS: vfs.Default, backupDirectory: directory, recoveryKey: s.RecoveryKey}
-	return checkpoint.StageBackup(ctx, fileSystem, directory, stagedDirectory)
 }
 
 func (s Source) replayLog(ctx context.Context, plan replayPlan, rebuilt *index.Index, history *model.History) error {

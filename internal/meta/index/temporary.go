@@ -1,24 +1,42 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"os"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/base/tempfs"
 	"photostore/internal/cluster/model"
 )
 
-// UseTemporary passes an empty index in config.Directory to use, and then removes that directory.
+// UseTemporary passes an empty index to use, and then removes its files. If config.Directory is empty, they are
+// unlinked files in os.TempDir, so that no key stays there however the process ends.
 func UseTemporary(config Config, use func(*Index) error) (err error) {
-	if err := os.RemoveAll(config.Directory); err != nil {
+	if config.Directory == "" {
+		files, err := tempfs.New("")
+		if err != nil {
+			return err
+		}
+		config.FS, config.Directory = files, files.Root
+	}
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	if err := config.FS.RemoveAll(config.Directory); err != nil {
 		return err
 	}
+	defer func() { err = errors.Join(err, config.FS.RemoveAll(config.Directory)) }()
 	temporary, err := Open(config)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, temporary.Close(), os.RemoveAll(config.Directory)) }()
+	defer func() { err = errors.Join(err, temporary.Close()) }()
 	return use(temporary)
+}
+
+// GetStagingDirectory returns where the function of UseTemporary may prepare the files for Install.
+func (x *Index) GetStagingDirectory() (vfs.FS, string) {
+	return x.config.FS, x.config.FS.PathJoin(x.config.Directory, "staged")
 }
 
 // ComputeRowChecksum returns the checksum of every replicated row, without the group and its members, which a restore

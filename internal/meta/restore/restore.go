@@ -11,13 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
@@ -64,7 +60,7 @@ type Result struct {
 	DoubtfulNodes []string
 }
 
-// UseIndex builds the state in config.Directory, passes it to use, and removes that directory.
+// UseIndex builds the state in an index.UseTemporary, and passes it to use.
 func (s Source) UseIndex(ctx context.Context, config index.Config, use func(Result) error) error {
 	r := &rebuild{Source: s}
 	r.reader.Transport, r.announcedAt = s.Transport, time.Now().Add(announcementPeriod)
@@ -134,7 +130,7 @@ func (r *rebuild) useCheckpoint(ctx context.Context, config index.Config, use fu
 	for {
 		segmentEnd := r.end.NewestSegment.Last
 		err := index.UseTemporary(config, func(rebuilt *index.Index) error {
-			if err := r.buildFromCheckpoint(ctx, rebuilt, filepath.Join(config.Directory, "staged")); err != nil {
+			if err := r.buildFromCheckpoint(ctx, rebuilt); err != nil {
 				return err
 			}
 			return use(r.buildResult(rebuilt))
@@ -154,8 +150,8 @@ func (r *rebuild) useCheckpoint(ctx context.Context, config index.Config, use fu
 	}
 }
 
-func (r *rebuild) buildFromCheckpoint(ctx context.Context, rebuilt *index.Index, stagedDirectory string) error {
-	err := r.retryWithMoreDisks(ctx, func() error { return r.installCheckpoint(ctx, rebuilt, stagedDirectory) })
+func (r *rebuild) buildFromCheckpoint(ctx context.Context, rebuilt *index.Index) error {
+	err := r.retryWithMoreDisks(ctx, func() error { return r.installCheckpoint(ctx, rebuilt) })
 	if err != nil {
 		return err
 	} else if !r.AcceptsLoss {
@@ -209,7 +205,7 @@ func (r *rebuild) completeIndex(ctx context.Context, rebuilt *index.Index) error
 	return replica.AddFormerGroups(rebuilt, r.evidence.ListGroups(r.history))
 }
 
-func (r *rebuild) installCheckpoint(ctx context.Context, rebuilt *index.Index, stagedDirectory string) error {
+func (r *rebuild) installCheckpoint(ctx context.Context, rebuilt *index.Index) error {
 	newest, err := r.reader.OpenSegment(ctx, r.end.NewestSegment)
 	if err != nil {
 		return err
@@ -225,18 +221,19 @@ func (r *rebuild) installCheckpoint(ctx context.Context, rebuilt *index.Index, s
 	reportProgress := func(readBytes int64) {
 		r.OnProgress(fmt.Sprintf("downloaded %d%% of the checkpoint", 100*readBytes/stored.SizeBytes))
 	}
+	files, stagedDirectory := rebuilt.GetStagingDirectory()
 	err = r.reader.DownloadCheckpoint(ctx, stored, reportProgress,
-		func(stream io.Reader) error { return checkpoint.Import(vfs.Default, stream, stagedDirectory) })
+		func(stream io.Reader) error { return checkpoint.Import(files, stream, stagedDirectory) })
 	if err == nil {
 		r.OnProgress("verifying the checkpoint")
-		err = checkpoint.Verify(ctx, index.CheckpointVerifier{}, vfs.Default, stagedDirectory,
+		err = checkpoint.Verify(ctx, index.CheckpointVerifier{}, files, stagedDirectory,
 			model.LogIndex(stored.Applied.Index))
 	}
 	if err == nil {
-		r.history, err = replica.TakeHistory(vfs.Default, stagedDirectory, stored.Applied)
+		r.history, err = replica.TakeHistory(files, stagedDirectory, stored.Applied)
 	}
 	if err != nil {
-		return errors.Join(err, os.RemoveAll(stagedDirectory))
+		return errors.Join(err, files.RemoveAll(stagedDirectory))
 	}
 	if err := rebuilt.Install(stagedDirectory); err != nil {
 		return err

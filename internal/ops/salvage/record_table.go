@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/base/pebblelog"
+	"photostore/internal/base/tempfs"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/ops/fsck"
@@ -28,25 +28,25 @@ type record struct {
 // recordTable sorts records by bucket and key in a temporary database. Without a backup they are all the
 // blobs of the cluster, which do not fit in memory.
 type recordTable struct {
-	directory string
-	database  *pebble.DB
+	files    *tempfs.FS
+	database *pebble.DB
 }
 
 func createRecordTable(parentDirectory string) (*recordTable, error) {
-	directory, err := os.MkdirTemp(parentDirectory, "photostore-salvage-")
+	files, err := tempfs.New(parentDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("create the work directory: %w", err)
 	}
 	logger := pebblelog.Logger{Target: slog.Default(), Database: "salvage"}
-	database, err := pebble.Open(directory, &pebble.Options{DisableWAL: true, Logger: logger})
+	database, err := pebble.Open(files.Root, &pebble.Options{FS: files, DisableWAL: true, Logger: logger})
 	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(directory))
+		return nil, errors.Join(err, files.Close())
 	}
-	return &recordTable{directory: directory, database: database}, nil
+	return &recordTable{files: files, database: database}, nil
 }
 
 func (c *recordTable) remove() error {
-	return errors.Join(c.database.Close(), os.RemoveAll(c.directory))
+	return errors.Join(c.database.Close(), c.files.Close())
 }
 
 // labelMark begins the row that says that some record of a blob has its label. It sorts after the keys of the records,
