@@ -77,7 +77,8 @@ A sole metadata node may share its host with the gateway, and it cannot tell a c
 step of its clock, its rules are therefore late by that length, and catch up by 10% of its running time. `photostore status` reports a lag of more than a day.
 `photostore clock set` ends the lag for rules with a date.
 
-- Two readings do not show which clock is wrong. If only two metadata nodes run, and one of them and a gateway are both fast, the cluster time follows them.
+- Two readings do not show which clock is wrong. If the metadata nodes that run differ by more than 15 minutes, their last agreement decides, and without one
+  writes get 503 ([why](bugs/slow-host-expires-new-uploads.md)). A gateway decides a smaller difference.
 - If a majority of the metadata nodes is slow when the cluster starts, writes are dated early by that error, which is at most a day.
 - Versions from before release 0.5.0 have the dates of their gateways' clocks. An `undo` to such a time relies on those dates.
 

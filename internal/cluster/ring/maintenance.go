@@ -42,3 +42,20 @@ func (b *mapBuilder) setMaintenance(maintenance *Maintenance) error {
 		return nil
 	})
 }
+
+// ShiftMaintenances returns the map in which every maintenance that is running at formerTime has the same remaining
+// duration at newTime, and the others have ended. It returns m itself if there is none. Both are cluster times.
+func (m *Map) ShiftMaintenances(formerTime, newTime int64) *Map {
+	next := newMapBuilder(m, m.GetEpoch()+1)
+	for node := range m.Nodes() {
+		if until := node.MaintenanceUntil; until > formerTime {
+			next.editNode(node).MaintenanceUntil = until - formerTime + newTime
+		} else if until != 0 {
+			next.editNode(node).MaintenanceUntil = 0
+		}
+	}
+	if !next.isChanged {
+		return m
+	}
+	return next.build()
+}

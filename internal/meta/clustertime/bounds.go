@@ -3,6 +3,8 @@ package clustertime
 import (
 	"slices"
 	"time"
+
+	"photostore/internal/cluster/model"
 )
 
 // Bounds limit the wall time by the voters' clocks, so that no minority of wrong clocks moves it. A majority is at or
@@ -32,4 +34,23 @@ func EstimateReading(reading, localTime time.Time, roundTrip time.Duration) time
 // MeasureOffset returns how far instant is after b.Latest, or if negative, before b.Earliest.
 func (b Bounds) MeasureOffset(instant time.Time) time.Duration {
 	return max(0, instant.Sub(b.Latest)) + min(0, instant.Sub(b.Earliest))
+}
+
+// Narrow resolves a disagreement among the voters by reference, an earlier agreement that has run on the monotonic
+// clock since. It returns the bound that still shows reference, and false if neither does.
+func (b Bounds) Narrow(reference time.Time) (_ Bounds, isAgreed bool) {
+	if b.Latest.Sub(b.Earliest) <= model.ClockTolerance {
+		return b, true
+	}
+	for _, bound := range []time.Time{b.Earliest, b.Latest} {
+		if bound.Sub(reference).Abs() <= model.ClockTolerance {
+			return Bounds{bound, bound}, true
+		}
+	}
+	return b, false
+}
+
+// Add returns the bounds after elapsed.
+func (b Bounds) Add(elapsed time.Duration) Bounds {
+	return Bounds{b.Earliest.Add(elapsed), b.Latest.Add(elapsed)}
 }

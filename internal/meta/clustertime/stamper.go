@@ -11,6 +11,8 @@
 //     model.MaxUnconfirmedClockStep away. Otherwise it refuses clients until one agrees with the members.
 //  3. It follows the members alone within model.ClockTolerance, or once no client has written for unconfirmedStepDelay.
 //  4. It never steps back. While it is ahead of the members and of the last client, it runs 0.1% slow.
+//  5. While the members that answer disagree by more than model.MaxUnconfirmedClockStep, a client does not decide
+//     between them, because it may share a host with either. Their last agreement decides, or clients are refused.
 package clustertime
 
 import (
@@ -38,7 +40,7 @@ type Readings struct {
 	Monotonic time.Duration
 	// Applied is the clock of the leader's index.
 	Applied model.ClusterClock
-	// Members is zero unless a majority has been read recently.
+	// Members is zero unless a majority has been read recently. It may be the result of Bounds.Narrow.
 	Members Bounds
 	// Client is the clock of a gateway that commits signed requests, or of an admin command. Otherwise it is zero.
 	Client time.Time
@@ -51,7 +53,7 @@ type Stamper struct {
 	// time is the cluster time at the reading advancedAt of the monotonic clock.
 	time       time.Time
 	advancedAt time.Duration
-	// isSynchronized means that time has reached the members' in this term, and has run on the monotonic clock since.
+	// isSynchronized means that time has reached Members.Latest in this term, and has run on the monotonic clock since.
 	isSynchronized bool
 	// clientTime is the last Readings.Client, advanced like time.
 	clientTime time.Time
@@ -72,7 +74,15 @@ func (s *Stamper) StampBatch(readings Readings) (indexcmd.Stamp, error) {
 		}
 		return s.getStamp(), nil
 	}
+	if s.isSynchronized {
+		members, _ = members.Narrow(s.time)
+	}
 	if !client.IsZero() {
+		if members.Latest.Sub(selectLater(s.time, members.Earliest)) > model.MaxUnconfirmedClockStep {
+			return indexcmd.Stamp{}, model.Errorf(model.CodeUnavailable,
+				"the clocks of the metadata nodes that answer show %s and %s; correct the wrong clocks, or start the "+
+					"other metadata nodes", formatTime(members.Earliest), formatTime(members.Latest))
+		}
 		if client.Sub(selectLater(s.time, members.Latest)) > maxClientLead {
 			return indexcmd.Stamp{}, newDisagreementError(members, client)
 		}
@@ -86,7 +96,8 @@ func (s *Stamper) StampBatch(readings Readings) (indexcmd.Stamp, error) {
 	isUncontested := client.IsZero() && readings.Monotonic-s.confirmedAt >= unconfirmedStepDelay
 	switch {
 	case members.Earliest.Sub(s.time) <= maxStep || isNewCluster || isUncontested:
-		s.time, s.isSynchronized, s.confirmedAt = selectLater(s.time, members.Earliest), true, readings.Monotonic
+		s.time, s.confirmedAt = selectLater(s.time, members.Earliest), readings.Monotonic
+		s.isSynchronized = s.isSynchronized || members.Latest.Sub(s.time) <= model.ClockTolerance
 	case !client.IsZero():
 		s.confirmedAt = readings.Monotonic
 		if !s.isSynchronized {
@@ -99,8 +110,10 @@ func (s *Stamper) StampBatch(readings Readings) (indexcmd.Stamp, error) {
 func newDisagreementError(members Bounds, client time.Time) error {
 	return model.Errorf(model.CodeUnavailable,
 		"the metadata nodes' clocks show %s, but the sender's shows %s; correct the wrong clocks",
-		members.Earliest.UTC().Format(time.RFC3339), client.UTC().Format(time.RFC3339))
+		formatTime(members.Earliest), formatTime(client))
 }
+
+func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339) }
 
 // ReadTime returns the cluster time, and the one after a write of a client that agrees with a new leader's members.
 // It changes nothing.

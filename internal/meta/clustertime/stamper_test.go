@@ -21,6 +21,8 @@ type leader struct {
 	now      time.Time
 	// offsets has the voters that answer, out of three.
 	offsets []time.Duration
+	// hasAgreement means that the member has run since the voters last agreed, which was on the right time.
+	hasAgreement bool
 }
 
 func newLeader(t *testing.T) *leader {
@@ -37,13 +39,23 @@ func (l *leader) restartAfter(duration time.Duration) {
 	l.now, l.readings.Term, l.readings.Monotonic = l.now.Add(duration), l.readings.Term+1, 0
 }
 
+// startAfter is restartAfter for a member that has been stopped too.
+func (l *leader) startAfter(duration time.Duration) {
+	l.restartAfter(duration)
+	l.hasAgreement = false
+}
+
 func (l *leader) takeReadings() Readings {
 	var clocks []time.Time
 	for _, offset := range l.offsets {
 		clocks = append(clocks, l.now.Add(offset))
 	}
 	readings := l.readings
-	readings.Members = ComputeBounds(clocks, 3)
+	var reference time.Time
+	if l.hasAgreement {
+		reference = l.now
+	}
+	readings.Members, l.hasAgreement = ComputeBounds(clocks, 3).Narrow(reference)
 	return readings
 }
 
@@ -97,15 +109,44 @@ func TestReadingIsTheLocalTimeAsFarAsTheAnswerAllows(t *testing.T) {
 	}
 }
 
-func TestGatewayDecidesBetweenTwoMembers(t *testing.T) {
-	for _, offset := range []time.Duration{2 * time.Hour, time.Minute, -time.Minute, -2 * time.Hour} {
+func TestGatewayDecidesASmallDifferenceBetweenTwoMembers(t *testing.T) {
+	for _, offset := range []time.Duration{time.Minute, -time.Minute} {
 		for _, stopDuration := range []time.Duration{time.Second, 100 * 24 * time.Hour} {
 			l := newLeader(t)
 			l.offsets = []time.Duration{0, offset}
-			l.restartAfter(stopDuration)
+			l.startAfter(stopDuration)
 			_, _ = l.stampMaintenance()
 			l.requireOffset(0, l.buildClientStamp(0))
 		}
+	}
+}
+
+// A gateway may share its host, and therefore its clock, with the wrong member.
+func TestGatewayDecidesNoLargeDifferenceBetweenTwoMembers(t *testing.T) {
+	const stopDuration = 10 * 24 * time.Hour
+	for _, offset := range []time.Duration{-stopDuration, -2 * time.Hour, 2 * time.Hour, year} {
+		l := newLeader(t)
+		l.offsets = []time.Duration{0, offset}
+		l.startAfter(stopDuration)
+		_, _ = l.stampMaintenance()
+		_, err := l.buildClientStamp(offset)()
+		require.ErrorContains(t, err, "start the other metadata nodes")
+
+		l.offsets = append(l.offsets, 0)
+		if stamp, err := l.buildClientStamp(offset)(); err == nil {
+			require.Equal(t, l.now.UnixMilli(), stamp.Time)
+		}
+		l.requireOffset(0, l.buildClientStamp(0))
+	}
+}
+
+func TestLastAgreementOutweighsAMemberAndItsGateway(t *testing.T) {
+	for _, offset := range []time.Duration{-year, -2 * time.Hour, 2 * time.Hour} {
+		l := newLeader(t)
+		l.offsets = []time.Duration{0, offset}
+		l.requireOffset(0, l.buildClientStamp(offset))
+		l.restartAfter(time.Second)
+		l.requireOffset(0, l.buildClientStamp(offset))
 	}
 }
 

@@ -44,6 +44,8 @@ type View struct {
 	ReadCodingQueue func(*indexquery.CodingQuery) (*indexquery.CodingPage, error)
 	// ClockOffset is the time by which the index dates backups, minus the leader's.
 	ClockOffset time.Duration
+	// ClusterTimeOffset is the cluster time, which dates outages and maintenances, minus the leader's.
+	ClusterTimeOffset time.Duration
 }
 
 // Controller is the decision logic for one term of leadership. It starts no goroutine, reads no
@@ -133,7 +135,7 @@ func (c *Controller) StepPlacement(now time.Time, view View) *ring.Change {
 	}
 	c.copyRate.addSample(now, fleet.copiedBytes)
 	c.correctDrift(now, view)
-	if changes := c.summary.listLastCopyRepairs(now.Add(view.ClockOffset)); len(changes) > 0 {
+	if changes := c.summary.listLastCopyRepairs(now.Add(view.ClusterTimeOffset)); len(changes) > 0 {
 		return &ring.Change{Health: changes}
 	}
 	if moves := c.listPlannedMoves(now, view, fleet); len(moves) > 0 {

@@ -74,6 +74,8 @@ type failureDetector struct {
 	// upSince holds the reading of clock at which the map last showed a node's return.
 	upSince      map[model.NodeID]time.Duration
 	observations map[model.NodeID]observation
+	// outageStarts holds each ring.Health.DownSince by this leader's monotonic clock.
+	outageStarts map[model.NodeID]time.Time
 	// registrations holds the heartbeats of the processes that the map lacks.
 	registrations map[model.DiskID]pendingRegistration
 	// refusals holds the running processes that cannot register.
@@ -90,6 +92,7 @@ func newFailureDetector() *failureDetector {
 		heldPartitions:   map[model.NodeID]map[model.PartitionID]bool{},
 		upSince:          map[model.NodeID]time.Duration{},
 		observations:     map[model.NodeID]observation{},
+		outageStarts:     map[model.NodeID]time.Time{},
 		registrations:    map[model.DiskID]pendingRegistration{},
 		refusals:         map[processID]refusal{},
 		reportedDomains:  map[model.NodeID]bool{},
@@ -111,6 +114,7 @@ func (d *failureDetector) followMap(next *ring.Map) {
 		delete(d.assignmentEpochs, node.ID)
 		delete(d.heldPartitions, node.ID)
 		delete(d.upSince, node.ID)
+		delete(d.outageStarts, node.ID)
 		return true
 	})
 	for node := range next.Nodes() {

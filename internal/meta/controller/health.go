@@ -24,13 +24,27 @@ const (
 
 // assessHealth returns the health that the map should show for the node. The caller holds the mutex.
 func (d *failureDetector) assessHealth(now time.Time, node *ring.Node, view View) ring.Health {
-	health := d.assessObservation(now, node, view)
-	if node.IsInMaintenance(now.Add(view.ClockOffset)) && !health.HasFailedDisk {
+	clusterTime, current := now.Add(view.ClusterTimeOffset), *node
+	// A step of the cluster time changes the length of no outage.
+	if startedAt, isKnown := d.outageStarts[node.ID]; isKnown && node.Health.DownSince != 0 {
+		downSince := clusterTime.Add(-now.Sub(startedAt))
+		if downSince.Sub(time.UnixMilli(node.Health.DownSince)).Abs() > model.ClockTolerance {
+			current.Health.DownSince = downSince.UnixMilli()
+		}
+	}
+	health := d.assessObservation(clusterTime, &current, view)
+	if health.DownSince == 0 {
+		delete(d.outageStarts, node.ID)
+	} else {
+		d.outageStarts[node.ID] = now.Add(time.UnixMilli(health.DownSince).Sub(clusterTime))
+	}
+	if node.IsInMaintenance(clusterTime) && !health.HasFailedDisk {
 		health.IsDead = health.IsDead && node.Health.IsDead
 	}
 	return health
 }
 
+// assessObservation takes the cluster time, because the next leader's own clock may differ from this one's.
 func (d *failureDetector) assessObservation(now time.Time, node *ring.Node, view View) ring.Health {
 	seen := d.observations[node.ID]
 	switch {

@@ -47,12 +47,13 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 	}
 	for node := range s.placementMap.Nodes() {
 		described := c.describeNode(node, fleet.observations[node.ID])
-		if clusterTime := now.Add(view.ClockOffset); node.IsInMaintenance(clusterTime) {
+		clusterTime := now.Add(view.ClusterTimeOffset)
+		if node.IsInMaintenance(clusterTime) {
 			remaining := time.UnixMilli(node.MaintenanceUntil).Sub(clusterTime)
 			described.MaintenanceSeconds = int64(math.Ceil(remaining.Seconds()))
 		}
 		if node.Health.IsDown && !node.Health.IsDead {
-			remaining := time.UnixMilli(node.Health.DownSince).Add(settings.RepairDelay).Sub(now)
+			remaining := time.UnixMilli(node.Health.DownSince).Add(settings.RepairDelay).Sub(clusterTime)
 			described.RepairInSeconds = max(int64(math.Ceil(remaining.Seconds())), described.MaintenanceSeconds)
 		}
 		if since := fleet.observations[node.ID].report.VerifiedSince; since != 0 {

@@ -35,22 +35,47 @@ type clusterClock struct {
 type clockPoll struct {
 	startedAt time.Time
 	bounds    clustertime.Bounds
+	// narrowed is bounds after clustertime.Bounds.Narrow with the previous poll, and isAgreed its second result.
+	narrowed   clustertime.Bounds
+	isAgreed   bool
+	voterCount int
+}
+
+// describeReadings completes the step that advances the clock to bounds.Earliest. The group may have gained a voter
+// since the poll, whose clock the bounds lack.
+func (p clockPoll) describeReadings(step *indexcmd.Maintenance) {
+	step.LatestWallTime, step.HasSingleClock = p.bounds.Latest.UnixMilli(), p.voterCount == 1
 }
 
 // monotonicOrigin is the origin of clustertime.Readings.Monotonic.
 var monotonicOrigin = time.Now()
 
-// readMembers returns the zero value if the last poll is old, or if this host was suspended or its clock stepped since.
-func (c *clusterClock) readMembers(now time.Time) clustertime.Bounds {
-	poll := c.lastPoll.Load()
-	if poll == nil {
-		return clustertime.Bounds{}
+// readPoll returns the last poll, advanced to now. It returns the zero value if that is old, or if this host was
+// suspended or its clock stepped since.
+func (c *clusterClock) readPoll(now time.Time) clockPoll {
+	last := c.lastPoll.Load()
+	if last == nil {
+		return clockPoll{}
 	}
-	elapsed, elapsedWallTime := now.Sub(poll.startedAt), now.Round(0).Sub(poll.startedAt)
+	elapsed, elapsedWallTime := now.Sub(last.startedAt), now.Round(0).Sub(last.startedAt)
 	if elapsed > maxClockPollAge || (elapsedWallTime-elapsed).Abs() > model.ClockTolerance {
-		return clustertime.Bounds{}
+		return clockPoll{}
 	}
-	return clustertime.Bounds{Earliest: poll.bounds.Earliest.Add(elapsed), Latest: poll.bounds.Latest.Add(elapsed)}
+	poll := *last
+	poll.startedAt, poll.bounds, poll.narrowed = now, last.bounds.Add(elapsed), last.narrowed.Add(elapsed)
+	return poll
+}
+
+func (c *clusterClock) readMembers(now time.Time) clustertime.Bounds { return c.readPoll(now).bounds }
+
+// recordPoll carries the voters' last agreement forward, so that one wrong clock stops no write after an election.
+func (c *clusterClock) recordPoll(poll clockPoll) {
+	var reference time.Time
+	if previous := c.lastPoll.Load(); previous != nil && previous.isAgreed {
+		reference = previous.narrowed.Earliest.Add(poll.startedAt.Sub(previous.startedAt))
+	}
+	poll.narrowed, poll.isAgreed = poll.bounds.Narrow(reference)
+	c.lastPoll.Store(&poll)
 }
 
 // pollVoters keeps the previous result if no majority answers.
@@ -79,7 +104,7 @@ func (c *clusterClock) pollVoters(ctx context.Context, transport *rpc.Client, ad
 		bounds := clustertime.ComputeBounds(readings, len(addresses))
 		isDecided := position == len(addresses)-1 || bounds.Latest.Sub(bounds.Earliest) <= clockPollTimeout
 		if isDecided && !bounds.IsZero() {
-			c.lastPoll.Store(&clockPoll{startedAt, bounds})
+			c.recordPoll(clockPoll{startedAt: startedAt, bounds: bounds, voterCount: len(addresses)})
 		}
 	}
 }
@@ -99,7 +124,8 @@ func (n *node) runClockPolls(ctx context.Context) {
 func (n *node) takeClockReadings(term uint64) clustertime.Readings {
 	now := time.Now()
 	return clustertime.Readings{
-		Term: term, Monotonic: now.Sub(monotonicOrigin), Applied: n.index.GetClock(), Members: n.clock.readMembers(now),
+		Term: term, Monotonic: now.Sub(monotonicOrigin), Applied: n.index.GetClock(),
+		Members: n.clock.readPoll(now).narrowed,
 	}
 }
 
@@ -146,7 +172,7 @@ func (n *node) describeClock() statusapi.Clock {
 	described := statusapi.Clock{Time: next.UnixMilli()}
 	if members := n.clock.readMembers(time.Now()); !members.IsZero() {
 		described.OffsetSeconds = members.MeasureOffset(next).Round(time.Millisecond).Seconds()
-		lifecycleLag := members.Earliest.Sub(n.index.GetLifecycleTime())
+		lifecycleLag := members.Latest.Sub(n.index.GetLifecycleTime())
 		described.LifecycleLagSeconds = max(0, lifecycleLag-model.ClockTolerance).Round(time.Second).Seconds()
 	}
 	return described

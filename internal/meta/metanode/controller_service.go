@@ -147,10 +147,12 @@ func (n *node) assessStop(
 
 // GetView implements controller.Cluster.
 func (n *leaderTerm) GetView() controller.View {
+	_, nextTime := n.previewClusterTime()
 	return controller.View{
 		State: n.commits.DescribeState(n.index.GetState()), Map: n.index.GetMap(), Settings: n.index.GetSettings(),
 		ReadUsage: n.index.ListObjectDigests, ReadGroupUsage: n.index.ListGroupDigests,
 		ReadCodingQueue: n.readCodingQueue, ClockOffset: n.readLatestOffset(),
+		ClusterTimeOffset: time.Until(nextTime),
 	}
 }
 

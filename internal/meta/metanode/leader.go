@@ -73,14 +73,14 @@ func (n *leaderTerm) runMaintenance(ctx context.Context) {
 	start := time.Now()
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		n.lifecycle.exchange(planner)
-		members := n.clock.readMembers(time.Now())
-		if members.IsZero() {
+		poll := n.clock.readPoll(time.Now())
+		if poll.bounds.IsZero() {
 			return clockRetryInterval
 		}
-		commands := append(planner.Plan(time.Since(start), members.Earliest), n.planIDKey()...)
+		planner.LatestWallTime = poll.bounds.Latest.UnixMilli()
+		commands := append(planner.Plan(time.Since(start), poll.bounds.Earliest), n.planIDKey()...)
 		if position := slices.IndexFunc(commands, isClockAdvance); position >= 0 {
-			commands[position].Maintenance.LatestWallTime = members.Latest.UnixMilli()
-			commands[position].Maintenance.HasSingleClock = n.group.GetStatus().CountVoters() == 1
+			poll.describeReadings(commands[position].Maintenance)
 		}
 		if update := n.planIndexFull(time.Since(start)); update != nil {
 			commands = append(commands, indexcmd.Command{UpdateSettings: update})

@@ -30,7 +30,24 @@ func (t *Transaction) advanceTime(batch *indexcmd.Batch) int64 {
 	if t.SingleClock != nil {
 		t.SingleClock = t.SingleClock.AddTimestamp(t.Time)
 	}
+	if t.Format >= model.Format6 && t.IsClusterTimeLagging(0) && slices.ContainsFunc(batch.Commands, startsAge) {
+		t.AgeLimits = t.AgeLimits.AddTimestamp(t.Time)
+	}
 	return t.Time
+}
+
+// startsAge reports whether command may assign a timestamp from which a lifecycle rule counts days.
+func startsAge(command indexcmd.Command) bool {
+	return command.PutObject != nil || command.DeleteObject != nil || command.UpdateObject != nil ||
+		command.CreateUpload != nil || command.CompleteUpload != nil || command.LinkVersion != nil
+}
+
+// advanceAgeLimits precedes a step of the clocks by elapsed milliseconds.
+func (t *Transaction) advanceAgeLimits(step *indexcmd.Maintenance, elapsed int64) {
+	if t.SingleClock != nil && !step.HasSingleClock {
+		t.AgeLimits = t.AgeLimits.AddSingleClock(t.SingleClock, t.Time)
+	}
+	t.AgeLimits = t.AgeLimits.AddUptime(elapsed, max(step.AdvanceClock.WallTime, step.LatestWallTime))
 }
 
 // startClusterTime begins at the members' time, in an index that has had an earlier format.
@@ -49,19 +66,27 @@ func (t *Transaction) resetClock(reset model.ClockReset) {
 }
 
 func (t *Transaction) setClock(command *indexcmd.SetClock) (result indexcmd.CommandResult, err error) {
-	difference := time.Duration(command.Time-t.LeaderTime) * time.Millisecond
-	if difference.Abs() > maxSetClockDifference {
-		return result, model.Errorf(model.CodeInvalidRequest,
-			"this host's clock differs from the metadata nodes' by %v; correct the clocks first", difference)
+	earliest, latest, target := t.LeaderTime, t.LeaderTime, command.Time
+	if t.Format >= model.Format6 {
+		// Every voter of a majority has to agree, and their clocks correct a small error of the operator's.
+		latest = max(earliest, t.MinTimestamp)
+		target = min(max(target, earliest), latest+t.GetClockStep().Milliseconds())
+	}
+	for _, reading := range []int64{earliest, latest} {
+		difference := time.Duration(command.Time-reading) * time.Millisecond
+		if difference.Abs() > maxSetClockDifference {
+			return result, model.Errorf(model.CodeInvalidRequest,
+				"this host's clock differs from the metadata nodes' by %v; correct the clocks first", difference)
+		}
 	}
 	result.ModifiedAt = t.Time
-	if t.Time-command.Time > model.ClockTolerance.Milliseconds() {
-		t.resetClock(model.ClockReset{Time: command.Time})
+	if t.Time-max(target, command.Time) > model.ClockTolerance.Milliseconds() {
+		t.resetClock(model.ClockReset{Time: target})
 		t.limitRecordedTimes()
 	}
-	t.Time = max(t.Time, command.Time)
+	t.Time = max(t.Time, target)
 	// The operator has confirmed the date. The ages that a sole voter measures stay as they are.
-	t.WallTime, t.MaxWallTime, t.GatewayTime = min(command.Time, t.LeaderTime), 0, command.Time
+	t.WallTime, t.MaxWallTime, t.GatewayTime = min(target, earliest), 0, target
 	return result, nil
 }
 
@@ -74,6 +99,11 @@ func (t *Transaction) limitRecordedTimes() {
 		&settings.RestoreEndedAt, &settings.CollectionResumedAt, &settings.PutDiscardedAt,
 	} {
 		*recorded = min(*recorded, t.Time)
+	}
+	if t.Format >= model.Format6 {
+		if next := t.PlacementMap.ShiftMaintenances(t.GetLastClockReset().FormerTime, t.Time); next != t.PlacementMap {
+			t.storeMap(next)
+		}
 	}
 	releaseTimes := map[uint8]int64{}
 	for hash, releasedAt := range t.SealedTagReleaseTimes {

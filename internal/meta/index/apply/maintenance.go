@@ -72,6 +72,9 @@ func (t *Transaction) advanceClock(step *indexcmd.Maintenance) {
 	}
 	t.recordPossibleFork(step.MayHaveForked)
 	elapsed := command.Uptime.Milliseconds() - t.Uptime.Milliseconds()
+	if t.Format >= model.Format6 {
+		t.advanceAgeLimits(step, elapsed)
+	}
 	if step.HasSingleClock && t.Format >= model.Format4 {
 		if t.SingleClock == nil {
 			t.SingleClock = &rows.SingleClock{Time: t.WallTime, MaxTime: t.WallTime}

@@ -33,6 +33,8 @@ type Planner struct {
 	ReadInParallel func(count int, read func(*query.View, int))
 	// ErasureInterval separates the passes that remove deleted keys from the members' files.
 	ErasureInterval time.Duration
+	// LatestWallTime is the present indexcmd.Maintenance.LatestWallTime. That of the index may precede a long stop.
+	LatestWallTime int64
 
 	// uptimeOffset converts the time since leadership began into the cluster's uptime.
 	uptimeOffset  time.Duration
@@ -68,8 +70,7 @@ func (p *Planner) PlanStep(v *query.View, elapsed time.Duration, now time.Time) 
 	p.uploads.runStep(v, elapsed, func() bool { return p.planUploads(v, &steps) })
 	// A restored index may have a lifecycle rule that was removed after the backup. A delete marker from a
 	// cluster time that lags would let the version below it expire early.
-	lag := v.LeaderTime - v.LimitByClusterTime(v.LeaderTime)
-	if !v.Settings.IsClosed && lag <= model.MaxUnconfirmedClockStep.Milliseconds() {
+	if !v.Settings.IsClosed && !v.IsClusterTimeLagging(p.LatestWallTime) {
 		steps = append(steps, p.planLifecycle(v, elapsed)...)
 	}
 	return steps

@@ -15,7 +15,7 @@ func (h *Header) HasAge(start int64, dayCount int) bool {
 	if h.SingleClock != nil {
 		now = h.SingleClock.getReferenceTime(start)
 	}
-	return dayCount > 0 && now >= model.ComputeExpiryTime(start, dayCount)
+	return dayCount > 0 && h.AgeLimits.limitTime(start, now) >= model.ComputeExpiryTime(start, dayCount)
 }
 
 func isUploadSelected(rules []model.LifecycleRule, upload *model.Upload, header *Header) bool {

@@ -1,7 +1,6 @@
 package rows
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -9,7 +8,6 @@ import (
 const (
 	// SingleClockGainDivisor bounds the rate at which a sole voter's time for lifecycle rules gains on its uptime.
 	SingleClockGainDivisor = 10
-	maxAgeLimitCount       = 8
 	// maxGatewayClockLead is how far an AgeLimit covers timestamps beyond the voter's clock.
 	maxGatewayClockLead = 24 * time.Hour
 	// gatewayTimeTolerance is how far an AgeLimit may gain beyond Header.GatewayTime, which trails the present.
@@ -26,13 +24,6 @@ type SingleClock struct {
 	MaxTime  int64 `cbor:"3,keyasint,omitempty"`
 	// Limits has at most maxAgeLimitCount elements.
 	Limits []AgeLimit `cbor:"4,keyasint,omitempty"`
-}
-
-// AgeLimit bounds the time at which the age of the timestamps from Start to before End is measured.
-type AgeLimit struct {
-	Start int64 `cbor:"1,keyasint,omitempty"`
-	End   int64 `cbor:"2,keyasint,omitempty"`
-	Time  int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // AddReading returns the clock after elapsed milliseconds of uptime. gatewayTime is Header.GatewayTime.
@@ -84,27 +75,7 @@ func (c *SingleClock) AddTimestamp(timestamp int64) *SingleClock {
 	return &next
 }
 
-// mergeClosestLimits replaces the two limits whose times differ least by one that is as strict as both.
-func mergeClosestLimits(limits []AgeLimit) []AgeLimit {
-	slices.SortStableFunc(limits, func(a, b AgeLimit) int { return cmp.Compare(a.Time, b.Time) })
-	closest := 0
-	for index := range len(limits) - 1 {
-		if limits[index+1].Time-limits[index].Time < limits[closest+1].Time-limits[closest].Time {
-			closest = index
-		}
-	}
-	first, second := limits[closest], limits[closest+1]
-	return slices.Replace(limits, closest, closest+2,
-		AgeLimit{Start: min(first.Start, second.Start), End: max(first.End, second.End), Time: first.Time})
-}
-
 // getReferenceTime returns the time at which the age of timestamp is measured.
 func (c *SingleClock) getReferenceTime(timestamp int64) int64 {
-	now := c.Time
-	for _, limit := range c.Limits {
-		if limit.Start <= timestamp && timestamp < limit.End {
-			now = min(now, limit.Time)
-		}
-	}
-	return now
+	return AgeLimits(c.Limits).limitTime(timestamp, c.Time)
 }

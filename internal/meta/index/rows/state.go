@@ -108,6 +108,9 @@ type Header struct {
 	OldestReleasedLabel *model.Generation `cbor:"872,keyasint,omitempty"`
 	// LifecycleProgress is the last indexcmd.LifecycleProgress. It is replaced, never modified.
 	LifecycleProgress []uint32 `cbor:"1121,keyasint,omitempty"`
+
+	// AgeLimits needs model.Format6.
+	AgeLimits AgeLimits `cbor:"1450,keyasint,omitempty"`
 }
 
 // LimitByClusterTime returns timestamp, but from model.Format5 on at most the cluster time.
@@ -116,6 +119,13 @@ func (h *Header) LimitByClusterTime(timestamp int64) int64 {
 		return timestamp
 	}
 	return min(timestamp, h.Time)
+}
+
+// IsClusterTimeLagging reports whether a timestamp may be much too early, by the clock of a voter that the last
+// majority needed, or by a newer reading, which may be zero.
+func (h *Header) IsClusterTimeLagging(reading int64) bool {
+	latest := max(h.LeaderTime, h.MinTimestamp, reading)
+	return latest-h.LimitByClusterTime(latest) > model.MaxUnconfirmedClockStep.Milliseconds()
 }
 
 // State is the part of the index that is also held in memory. Its size does not depend on the
