@@ -81,7 +81,7 @@ func writeFsckReport(output io.Writer, report *fsck.Report) error {
 		fmt.Fprintln(table, "More findings exist. Raise --max-findings to list them.")
 	}
 	for _, name := range slices.Sorted(maps.Keys(report.UnreachableNodes)) {
-		fmt.Fprintf(table, "Node %q did not answer, so its copies do not count: %s\n",
+		fmt.Fprintf(table, "Node %q could not be checked, so its copies count neither as valid nor as lost: %s\n",
 			name, report.UnreachableNodes[name])
 	}
 	switch {

@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"text/tabwriter"
 	"time"
@@ -43,8 +45,13 @@ func (c *objectLocateCommand) Run(ctx context.Context) error {
 		fmt.Println("It is empty, so only the index holds it.")
 		return nil
 	}
-	fmt.Printf("%s; %s\n\n", describeIntactCopies(location),
-		selectText(location.IsVerified, "every byte was verified", "give --deep to verify every byte"))
+	required := selectText(client.GetTransport().IsReadOnly(), "--deep and the cluster secret", "--deep")
+	fmt.Printf("%s; %s\n", describeIntactCopies(location),
+		selectText(location.IsVerified, "every byte was verified", "give "+required+" to verify every byte"))
+	for _, name := range slices.Sorted(maps.Keys(location.UnknownCopyNodes)) {
+		fmt.Printf("The copy on %s could not be checked, and may be intact: %s\n", name, location.UnknownCopyNodes[name])
+	}
+	fmt.Println()
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "BLOB\tPARTITION\tNODE\tZONE\tRACK\tHOST\tCOPY")
 	for _, blob := range location.Blobs {

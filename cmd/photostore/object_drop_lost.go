@@ -15,7 +15,7 @@ import (
 type objectDropLostCommand struct {
 	adminFlags
 	DryRun bool `help:"List the versions, and remove nothing."`
-	Force  bool `help:"Treat the replaced disks, and those of the data nodes that do not answer, as lost."`
+	Force  bool `help:"Treat the disks and log directories that are replaced, unreadable or do not answer as lost."`
 }
 
 func (c *objectDropLostCommand) Run(ctx context.Context) error {

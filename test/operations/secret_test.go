@@ -79,7 +79,9 @@ func TestReadOnlyCredentialShowsTheStatusAndNoSecret(t *testing.T) {
 			return nil
 		})
 	}
+	require.Contains(t, runReadOnly("object locate photos photo").Stdout, "3 of 3 copies are intact; give --deep")
 	for _, command := range []string{
+		"object locate photos photo --deep",
 		"key create app --read photos", "data-key list", "data-key rotate", "node retire data-1", "collection off",
 		"background pause", "member remove meta-2", "fsck", "backup " + filepath.Join(t.TempDir(), "backup"),
 	} {

@@ -9,3 +9,6 @@ func newReadOnlyError(method string) error {
 	return model.Errorf(model.CodeAccessDenied,
 		"a read-only credential does not allow this call of %s; use the cluster secret", method)
 }
+
+// IsReadOnly reports whether the client has a read-only credential.
+func (c *Client) IsReadOnly() bool { return c.credentials.IsReadOnly() }

@@ -50,14 +50,43 @@ type CollectionProgress struct {
 // CopyState is the state of one node's copy of a blob.
 type CopyState uint8
 
-// The states of a copy.
+// The states of a copy. CopyMissing and CopyCorrupt are proof that the node has no intact copy.
 const (
 	CopyMissing CopyState = iota
 	CopyPresent
 	CopyCorrupt
+	// CopyUnknown means that the node cannot read where the copy is or may be. It may be intact.
+	CopyUnknown
 )
 
-// CheckCopiesRequest names up to MaxAuditCount blobs.
+// UncertaintyKind says what a node cannot read. A higher value makes more of its answers uncertain.
+type UncertaintyKind uint8
+
+// The kinds of Uncertainty.
+const (
+	// UncertaintyReplacedLog is a log directory that the node had, and that is empty or absent now. It counts like a
+	// replaced disk, so its copies are CopyMissing.
+	UncertaintyReplacedLog UncertaintyKind = iota + 1
+	// UncertaintyUnreadablePages is a part of a disk that works otherwise. A restart is not expected to end it.
+	UncertaintyUnreadablePages
+	// UncertaintyUnavailableDevice is a disk or a log directory that has just failed a request.
+	UncertaintyUnavailableDevice
+)
+
+// Uncertainty says why a node may hold an intact copy that it has not shown. The zero value means that it holds none.
+type Uncertainty struct {
+	Kind   UncertaintyKind `cbor:"1,keyasint,omitempty"`
+	Reason string          `cbor:"2,keyasint,omitempty"`
+}
+
+// RaiseTo replaces u by other if that has a higher kind.
+func (u *Uncertainty) RaiseTo(other Uncertainty) {
+	if other.Kind > u.Kind {
+		*u = other
+	}
+}
+
+// CheckCopiesRequest names up to MaxAuditCount blobs. One without blobs asks whether the node's listings are complete.
 type CheckCopiesRequest struct {
 	DiskID model.DiskID    `cbor:"1,keyasint"`
 	Blobs  []model.BlobRef `cbor:"2,keyasint"`
@@ -69,6 +98,8 @@ type CheckCopiesRequest struct {
 // asks again for the others.
 type CheckCopiesResponse struct {
 	States []CopyState `cbor:"1,keyasint"`
+	// Uncertainty is the highest that applies to one of States, or to the listings if the request has no blobs.
+	Uncertainty Uncertainty `cbor:"2,keyasint,omitzero"`
 }
 
 // CopyPosition is a position in the order of a node's copies: by partition, then by ID.

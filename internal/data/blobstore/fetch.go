@@ -15,6 +15,7 @@ import (
 // FetchBlobs reads and verifies whole blobs for another node, in the order of the disk and with one operation for
 // each run. It calls visit once for each index of refs. The blob's memory is valid only during that call, and its
 // label is empty if only the label is damaged. The blobs that remain when ctx ends get CodeOverloaded.
+// CodeBlobMissing implies that CheckAbsenceIsCertain returns nil.
 func (s *Store) FetchBlobs(
 	ctx context.Context, class diskqueue.Class, refs []model.BlobRef, visit func(index int, blob Blob, err error),
 ) {
@@ -51,11 +52,11 @@ func (s *Store) FetchBlobs(
 func (s *Store) sortByPosition(
 	refs []model.BlobRef, reject func(index int, _ Blob, err error),
 ) (sorted []segment.Entry, indexes []int) {
-	entries := make([]segment.Entry, len(refs))
+	entries, uncertainty := make([]segment.Entry, len(refs)), s.CheckAbsenceIsCertain()
 	for index, ref := range refs {
 		switch e, err := s.findEntry(ref.ID); {
 		case err != nil:
-			reject(index, Blob{}, err)
+			reject(index, Blob{}, cmp.Or(uncertainty, err))
 		case e.GetRef() != ref:
 			reject(index, Blob{}, model.Errorf(model.CodeBlobCorrupt, "blob %s has another size or checksum", ref.ID))
 		default:

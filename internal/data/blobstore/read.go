@@ -152,7 +152,7 @@ func (s *Store) readBlob(id model.BlobID, source readSource, read func(io.Reader
 			if !e.IsCorrupt() {
 				s.reportCorruption(e, err)
 			}
-			return model.Errorf(model.CodeBlobCorrupt, "blob %s is corrupt: %v", id, err)
+			return model.Errorf(model.CodeBlobCorrupt, "blob %s is corrupt: %w", id, err)
 		}
 	}
 }

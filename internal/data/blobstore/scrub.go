@@ -67,7 +67,7 @@ func (s *Store) ScrubStep() (Progress, error) {
 	s.readRun(diskqueue.Routine, run, func(index int, _ Blob, isValid bool) {
 		// The auditor flags a copy or clears its flag, and follows a record that was moved or deleted.
 		if current, _ := s.findEntry(run[index].ID); err == nil && (!isValid || current.IsCorrupt()) {
-			if checkErr := auditor.CheckBlob(run[index].GetRef(),
+			if checkErr := auditor.checkRecord(run[index].GetRef(),
 				true); model.CodeOf(checkErr) == model.CodeUnavailable {
 				err = checkErr
 			}

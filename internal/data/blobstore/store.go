@@ -104,6 +104,8 @@ type Store struct {
 	space    spaceState
 	// failure is the first unrecoverable disk error. It is never cleared (invariant I9).
 	failure error
+	// unreadLogCause is the cause of RecordUnreadLog, until DiscardHiddenRecords.
+	unreadLogCause error
 }
 
 // Open locks the directory and recovers the store in it. It needs no free space, except to format a

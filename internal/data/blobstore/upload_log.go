@@ -46,6 +46,9 @@ func (s *Store) OpenUploadLog(options uploadlog.Options, onLoss func(model.BlobI
 	options.Disk, options.Logger = s.diskID, s.options.Logger
 	options.ScanFile, options.OnFull = scanLogFile, s.queue.notifyCommitter
 	log, recovered := uploadlog.Open(options)
+	if err := log.GetStatus().Failure; err != nil {
+		s.RecordUnreadLog(fmt.Errorf("the upload log in %s is unread: %w", options.Directory, err))
+	}
 	d := newDestager(s, log, onLoss)
 	s.destager.Store(d)
 	for _, e := range recovered {
@@ -214,7 +217,7 @@ func (s *Store) readLoggedBlob(e segment.Entry, read func(io.ReaderAt, segment.E
 	if !e.IsCorrupt() {
 		d.reportLoss(e, err)
 	}
-	return false, model.Errorf(model.CodeBlobCorrupt, "blob %s in the upload log is corrupt: %v", e.ID, err)
+	return false, model.Errorf(model.CodeBlobCorrupt, "blob %s in the upload log is corrupt: %w", e.ID, err)
 }
 
 // recordReader holds the bytes of a file from offset on.

@@ -3,6 +3,7 @@ package datanode
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"time"
 
@@ -45,6 +46,9 @@ func (d auditServer) checkCopies(
 		return nil, err
 	}
 	response, auditor, startTime := &wire.CheckCopiesResponse{}, d.store.NewAuditor(), time.Now()
+	if len(request.Blobs) == 0 {
+		response.Uncertainty = describeUncertainty(d.store.CheckCatalog())
+	}
 	for _, ref := range request.Blobs {
 		switch err := auditor.CheckBlob(ref, request.Deep); model.CodeOf(err) {
 		case "":
@@ -54,13 +58,31 @@ func (d auditServer) checkCopies(
 		case model.CodeBlobCorrupt:
 			response.States = append(response.States, wire.CopyCorrupt)
 		default:
-			return nil, err
+			uncertainty, state := describeUncertainty(err), wire.CopyUnknown
+			if uncertainty.Kind == wire.UncertaintyReplacedLog {
+				state = wire.CopyMissing
+			}
+			response.States = append(response.States, state)
+			response.Uncertainty.RaiseTo(uncertainty)
 		}
 		if time.Since(startTime) > maxCheckDuration {
 			break
 		}
 	}
 	return response, nil
+}
+
+func describeUncertainty(cause error) wire.Uncertainty {
+	kind := wire.UncertaintyUnavailableDevice
+	switch {
+	case cause == nil:
+		return wire.Uncertainty{}
+	case errors.Is(cause, blobstore.ErrReplacedLog):
+		kind = wire.UncertaintyReplacedLog
+	case errors.Is(cause, blobstore.ErrUnreadablePages):
+		kind = wire.UncertaintyUnreadablePages
+	}
+	return wire.Uncertainty{Kind: kind, Reason: cause.Error()}
 }
 
 // listPage returns up to limit of the copies that request selects, and the position of the next one.

@@ -22,12 +22,16 @@ import (
 
 // openUploadLog gives the store the part of the log directory that the recovery log leaves.
 func (n *node) openUploadLog(config *Config) {
-	n.lostLogDirectories = logdir.ListLostDirectories(logdir.Options{
-		FS: config.FS, DataDirectory: config.Directory, Path: config.Log.Directory,
-	})
-	for _, directory := range n.lostLogDirectories {
+	lostDirectories := logdir.ListLostDirectories(logdir.Options{FS: config.FS, DataDirectory: config.Directory})
+	for _, directory := range lostDirectories {
+		n.store.RecordUnreadLog(fmt.Errorf("%w: %s", blobstore.ErrReplacedLog, directory))
+		if directory == config.Log.Directory {
+			continue
+		}
+		n.lostLogDirectories = append(n.lostLogDirectories, directory)
 		if err := n.drainFormerUploadLog(config, directory); err != nil {
 			n.logger.Warn("a former log directory may still hold uploads", "error", err)
+			n.store.RecordUnreadLog(err)
 		}
 	}
 	if config.Log.Directory == "" {

@@ -182,12 +182,12 @@ func (o *Options) switchDirectory(current binding) error {
 	return o.writeFile(referencePath, next)
 }
 
-// ListLostDirectories returns the former log directories of a disk, other than Path, that Open found missing,
-// exchanged or unreadable.
+// ListLostDirectories returns the former log directories of a disk that Open found missing, exchanged or
+// unreadable. One of them may have the path of the current directory.
 func ListLostDirectories(options Options) []string {
 	// Open has replaced a damaged file, and a missing one lists nothing.
 	stored, _ := options.readFile(options.FS.PathJoin(options.DataDirectory, referenceFileName))
-	return slices.DeleteFunc(stored.LostPaths, func(path string) bool { return path == options.Path })
+	return stored.LostPaths
 }
 
 func (o *Options) moveFiles(former, current binding) (isLost bool, _ error) {

@@ -11,7 +11,9 @@ import (
 )
 
 // An unreadable page may hide a record of any partition, so the store keeps its segment, and with it the deleted
-// bytes in that page. A hidden record is from an earlier incarnation, and can no longer be committed (I1). It is
+// bytes in that page. An upload log that the node could not read may hide records too.
+//
+// A hidden record is from an earlier incarnation, and can no longer be committed (I1). It is
 // therefore not needed once a view has shown N verified copies of its partition (I5), none of which rests on it.
 
 // hiddenRecordCheck is the position of the pass over all partitions that shows this.
@@ -67,7 +69,7 @@ func (r *Reconciler) checkHiddenRecords(ctx context.Context) error {
 		check.partition++
 	}
 	if isDone || check.partition == model.GroupID(model.MaxGroupCount).GetSlotPartition(0) {
-		r.Logger.Info("every partition has all its copies; the segments with unreadable pages will be removed")
+		r.Logger.Info("every partition has all its copies; no blob depends on an unreadable page or log directory")
 		r.Store.DiscardHiddenRecords()
 	}
 	return nil

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -52,6 +53,16 @@ func TestPartitionWithALostBlobKeepsItsFormerOwnerWithoutProof(t *testing.T) {
 	for name, prepare := range map[string]func(f *fixture, other model.BlobRef){
 		"collection off":     func(f *fixture, _ model.BlobRef) { f.settings.CollectionEnabled = false },
 		"unreachable holder": func(f *fixture, _ model.BlobRef) { f.getNode(1).isUnreachable = true },
+		"holder with an unread log": func(f *fixture, _ model.BlobRef) {
+			require.NoError(t, f.getNode(1).store.Sync())
+			f.restartNode(1, f.copyDisk(1))
+			f.getNode(1).store.RecordUnreadLog(syscall.EIO)
+		},
+		"owner with an unread log": func(f *fixture, _ model.BlobRef) {
+			require.NoError(t, f.getNode(2).store.Sync())
+			f.restartNode(2, f.copyDisk(2))
+			f.getNode(2).store.RecordUnreadLog(syscall.EIO)
+		},
 		"corrupt copies": func(f *fixture, other model.BlobRef) {
 			f.corruptBlob(1, other)
 			f.corruptBlob(2, other)

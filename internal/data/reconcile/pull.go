@@ -117,7 +117,7 @@ func preferLocalSources(
 
 // copyBlobs makes the blobs durable on this disk, and returns the bytes that count against the operator's cap.
 func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
-	isFull := r.Store.GetUsage().Full
+	isFull, uncertainty := r.Store.GetUsage().Full, r.Store.CheckAbsenceIsCertain()
 	var remaining []*pull
 	for _, p := range pulls {
 		// A copy that was flagged after a transient read error may be the only one.
@@ -135,7 +135,7 @@ func (r *Reconciler) copyBlobs(ctx context.Context, pulls []*pull) int64 {
 			p.err = model.Errorf(model.CodeDiskFull, "this node's disk is full")
 			continue
 		case model.CodeOf(p.err) == model.CodeBlobMissing:
-			p.err = nil
+			p.err = uncertainty
 		}
 		remaining = append(remaining, p)
 	}

@@ -32,6 +32,8 @@ type Location struct {
 	// IntactCopyCount is the fewest intact copies that a blob has, and at most ReplicaCount. A coded blob has as many
 	// as the fragments whose loss would make it unreadable.
 	IntactCopyCount int `json:"intact_copies"`
+	// UnknownCopyNodes maps the nodes that have neither shown nor ruled out a copy to the reason.
+	UnknownCopyNodes map[string]string `json:"unknown_copy_nodes,omitempty"`
 	// WeakestStripe has the fewest spare fragments. It is nil without a coded blob, or if another lacks replicas.
 	WeakestStripe *StripeLocation `json:"weakest_stripe,omitempty"`
 	// IsVerified means that the nodes have read every byte, and not only looked the blobs up.
@@ -73,24 +75,30 @@ type CopyLocation struct {
 	Zone      string            `json:"zone"`
 	Rack      string            `json:"rack"`
 	Host      string            `json:"host"`
-	// State is "intact", "corrupt", "missing" or "unreachable".
+	// State is "intact", "corrupt", "missing", "unreachable", or "unknown" if the node cannot read its disk or SSD.
 	State string `json:"state"`
 }
 
 var copyStateNames = map[wire.CopyState]string{
-	wire.CopyPresent: "intact", wire.CopyCorrupt: "corrupt", wire.CopyMissing: "missing", copyUnknown: "unreachable",
+	wire.CopyPresent: "intact", wire.CopyCorrupt: "corrupt", wire.CopyMissing: "missing",
+	wire.CopyUnknown: "unknown", copyUnanswered: "unreachable",
 }
 
 // LocateObject asks every holder of the object's blobs for the state of its copy. The holders verify
-// every byte if isDeep is set or the object has at most MaxVerifiedObjectBytes. An absent bucket or
-// key gives model.CodeNotFound. An empty versionID selects the current version.
+// every byte if isDeep is set or the object has at most MaxVerifiedObjectBytes, which a read-only credential does not
+// allow. An absent bucket or key gives model.CodeNotFound. An empty versionID selects the current version.
 func LocateObject(ctx context.Context, index Index, bucket, key, versionID string, isDeep bool) (*Location, error) {
+	isReadOnly := index.GetTransport().IsReadOnly()
+	if isDeep && isReadOnly {
+		return nil, model.Errorf(model.CodeAccessDenied,
+			"a read-only credential does not allow verifying the bytes; omit --deep, or use the cluster secret")
+	}
 	object, ids, err := resolveVersion(ctx, index, bucket, key, versionID)
 	if err != nil {
 		return nil, err
 	}
 	a := &audit{index: index, nodes: newNodeClient(index.GetTransport()), verifiesStripes: true}
-	a.options.Deep = isDeep || object.Size <= MaxVerifiedObjectBytes
+	a.options.Deep = isDeep || (object.Size <= MaxVerifiedObjectBytes && !isReadOnly)
 	blobs := newStoredBlobs(object.Blobs)
 	placementMap, err := a.checkHolders(ctx, blobs)
 	// A cancelled call looks like an unreachable node.
@@ -111,6 +119,7 @@ func LocateObject(ctx context.Context, index Index, bucket, key, versionID strin
 		Nodes:           []string{},
 		Blobs:           []BlobLocation{},
 	}
+	location.UnknownCopyNodes = a.nodes.describeFailures()
 	for _, blob := range blobs {
 		location.addBlob(placementMap, blob)
 	}

@@ -83,8 +83,8 @@ type Losses struct {
 	Uploads []model.UploadID
 	// UnreachableNodes is as in Report. Those nodes may still hold the blobs.
 	UnreachableNodes map[string]string
-	// UnansweredNodes are those nodes, and the replaced disks that did not answer.
-	UnansweredNodes []*ring.Node
+	// UnsearchedNodes are those nodes, and the replaced disks and log directories.
+	UnsearchedNodes []UnsearchedNode
 }
 
 // WalkLosses passes to visit the versions and uploads that have a blob without any valid copy. Unlike
@@ -125,7 +125,7 @@ func (a *audit) findLostVersions(ctx context.Context, manifests []indexquery.Man
 	if err := a.useUnindexedStripes(ctx, placementMap, blobs); err != nil {
 		return losses, err
 	}
-	losses.UnreachableNodes, losses.UnansweredNodes = a.nodes.describeFailures(), a.nodes.listFailedNodes()
+	losses.UnreachableNodes, losses.UnsearchedNodes = a.nodes.describeFailures(), a.nodes.listUnsearchedNodes()
 	err = a.visitExistingObjects(ctx, objects, func(object checkedObject) {
 		version := LostVersion{Bucket: object.manifest.Bucket, Object: object.version, VersionID: object.versionID}
 		if slices.ContainsFunc(object.blobs, isUnreadable) {
@@ -162,14 +162,14 @@ func (a *audit) findLostUploads(ctx context.Context, cursor []byte) (losses Loss
 			losses.Uploads = append(losses.Uploads, uploads[blob.ref.ID])
 		}
 	}
-	losses.UnreachableNodes, losses.UnansweredNodes = a.nodes.describeFailures(), a.nodes.listFailedNodes()
+	losses.UnreachableNodes, losses.UnsearchedNodes = a.nodes.describeFailures(), a.nodes.listUnsearchedNodes()
 	return losses, page.Next, nil
 }
 
 // WalkLostDeletions passes to visit the blobs that are pending deletion and have no valid copy, together with the nodes
-// that did not answer. It needs model.Format6.
+// that may still hold them. It needs model.Format6.
 func WalkLostDeletions(
-	ctx context.Context, index Index, visit func(lost []*indexcmd.PurgeLostBlobs, unansweredNodes []*ring.Node) error,
+	ctx context.Context, index Index, visit func(lost []*indexcmd.PurgeLostBlobs, nodes []UnsearchedNode) error,
 ) error {
 	a := &audit{index: index, nodes: newNodeClient(index.GetTransport())}
 	for cursor, hasMore := []byte(nil), true; hasMore; hasMore = len(cursor) > 0 {
@@ -196,7 +196,7 @@ func WalkLostDeletions(
 			}
 			lost[len(lost)-1].IDs = append(lost[len(lost)-1].IDs, blob.ref.ID)
 		}
-		if err := visit(lost, a.nodes.listFailedNodes()); err != nil {
+		if err := visit(lost, a.nodes.listUnsearchedNodes()); err != nil {
 			return err
 		}
 		cursor = page.Next

@@ -195,13 +195,13 @@ func (a *audit) recordObject(placementMap *ring.Map, object checkedObject) {
 	}
 }
 
-// classifyShortage classifies a blob that lacks a replica or a fragment. A node that did not answer may
-// still hold one, unless its disk has been replaced.
+// classifyShortage classifies a blob that lacks a replica or a fragment. A node that did not answer, or
+// cannot read its devices, may still hold one, unless its disk has been replaced.
 func classifyShortage(placementMap *ring.Map, blob *storedBlob) Kind {
 	mayExist := func(part *blobCopies) bool {
 		for index, state := range part.states {
 			node := placementMap.GetNode(part.nodes[index])
-			if state == wire.CopyPresent || (state == copyUnknown && node != nil && node.State != ring.NodeReplaced) {
+			if state == wire.CopyPresent || (isUnknown(state) && node != nil && node.State != ring.NodeReplaced) {
 				return true
 			}
 		}

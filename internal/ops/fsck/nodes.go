@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -21,14 +22,28 @@ const (
 	retryDelay  = 300 * time.Millisecond
 )
 
-// copyUnknown is the state of a copy on a node that did not answer.
-const copyUnknown wire.CopyState = 255
+// copyUnanswered is the state of a copy on a node that did not answer.
+const copyUnanswered wire.CopyState = 255
 
 // nodeClient calls data nodes, and stops calling one that has failed to answer.
 type nodeClient struct {
 	transport *rpc.Client
 	mutex     sync.Mutex
 	failures  map[model.NodeID]nodeFailure
+	// uncertainNodes have answered, but could not rule out a copy. They are still called.
+	uncertainNodes map[model.NodeID]UnsearchedNode
+}
+
+// UnsearchedNode is a node that may hold a copy which it has not shown.
+type UnsearchedNode struct {
+	*ring.Node
+	// Uncertainty is zero if the node did not answer.
+	Uncertainty wire.Uncertainty
+}
+
+// IsReplaced reports whether the copy could only be on a disk or in a log directory that an operator has replaced.
+func (n UnsearchedNode) IsReplaced() bool {
+	return n.State == ring.NodeReplaced || n.Uncertainty.Kind == wire.UncertaintyReplacedLog
 }
 
 type nodeFailure struct {
@@ -37,7 +52,10 @@ type nodeFailure struct {
 }
 
 func newNodeClient(transport *rpc.Client) *nodeClient {
-	return &nodeClient{transport: transport, failures: map[model.NodeID]nodeFailure{}}
+	return &nodeClient{
+		transport: transport, failures: map[model.NodeID]nodeFailure{},
+		uncertainNodes: map[model.NodeID]UnsearchedNode{},
+	}
 }
 
 // callNode returns the node's response, or nil if it gives none.
@@ -70,11 +88,25 @@ func callNode[Request, Response any](
 	}
 }
 
-// describeFailures leaves out the replaced nodes, whose names belong to other disks now.
+func (c *nodeClient) recordUncertainty(node *ring.Node, uncertainty wire.Uncertainty) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if uncertainty.Kind > c.uncertainNodes[node.ID].Uncertainty.Kind {
+		c.uncertainNodes[node.ID] = UnsearchedNode{Node: node, Uncertainty: uncertainty}
+	}
+}
+
+// describeFailures covers the nodes of listUnsearchedNodes that are not replaced. The name of a replaced disk belongs
+// to another one now.
 func (c *nodeClient) describeFailures() map[string]string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	descriptions := map[string]string{}
+	for _, node := range c.uncertainNodes {
+		if !node.IsReplaced() {
+			descriptions[node.Name] = node.Uncertainty.Reason
+		}
+	}
 	for _, failure := range c.failures {
 		if failure.node.State != ring.NodeReplaced {
 			descriptions[failure.node.Name] = failure.err.Error()
@@ -83,11 +115,12 @@ func (c *nodeClient) describeFailures() map[string]string {
 	return descriptions
 }
 
-func (c *nodeClient) listFailedNodes() (nodes []*ring.Node) {
-	for _, failure := range c.failures {
-		nodes = append(nodes, failure.node)
+func (c *nodeClient) listUnsearchedNodes() []UnsearchedNode {
+	nodes := maps.Clone(c.uncertainNodes)
+	for id, failure := range c.failures {
+		nodes[id] = UnsearchedNode{Node: failure.node}
 	}
-	return nodes
+	return slices.Collect(maps.Values(nodes))
 }
 
 // blobCopies is a blob, some nodes, and the state of the copy on each of them.
@@ -122,6 +155,10 @@ func isStored(state wire.CopyState) bool {
 	return state == wire.CopyPresent || state == wire.CopyCorrupt
 }
 
+func isUnknown(state wire.CopyState) bool {
+	return state == wire.CopyUnknown || state == copyUnanswered
+}
+
 func isCorrupt(state wire.CopyState) bool { return state == wire.CopyCorrupt }
 
 // checkCopies sets the states of the blobs. It asks all nodes in parallel, one call at a time each.
@@ -140,7 +177,7 @@ func (c *nodeClient) checkCopies(ctx context.Context, placementMap *ring.Map, bl
 	for id, count := range countsByNode {
 		refs[id], copyNumbers[id] = make([]model.BlobRef, 0, count), make([]int32, 0, count)
 	}
-	states, number := slices.Repeat([]wire.CopyState{copyUnknown}, copyCount), int32(0)
+	states, number := slices.Repeat([]wire.CopyState{copyUnanswered}, copyCount), int32(0)
 	for _, blob := range blobs {
 		blob.states = states[number:][:len(blob.nodes):len(blob.nodes)]
 		for _, id := range blob.nodes {
@@ -170,6 +207,7 @@ func (c *nodeClient) checkCopiesOnNode(
 		if response == nil {
 			return
 		}
+		c.recordUncertainty(node, response.Uncertainty)
 		for _, state := range response.States {
 			visit(checkedCount, state)
 			checkedCount++

@@ -54,7 +54,8 @@ type Report struct {
 	CollectionEnabled bool  `json:"collection_enabled"`
 	// NeedsSalvage is set until a restore is finished. Every copy that the index lacks is then an orphan.
 	NeedsSalvage bool `json:"needs_salvage"`
-	// UnreachableNodes maps the data nodes that did not answer to the error. Their copies do not count.
+	// UnreachableNodes maps the data nodes that did not answer, or cannot read all their storage, to the error. The
+	// copies that they have not shown count neither as valid nor as lost.
 	UnreachableNodes map[string]string `json:"unreachable_nodes"`
 	// Findings holds up to Options.MaxFindings of each kind.
 	Findings []Finding `json:"findings"`

@@ -10,7 +10,6 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/ring"
 	"photostore/internal/ops/fsck"
 )
 
@@ -74,15 +73,15 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 		}
 		isReversible := isRestoring && !slices.ContainsFunc(losses.Versions,
 			func(version fsck.LostVersion) bool { return followsRestore(version.Object, restores.Restores.Points) })
-		silence := checkUnansweredNodes(losses.UnansweredNodes, placementMap.GetReplicaCount(), isReversible)
+		silence := checkUnsearchedNodes(losses.UnsearchedNodes, placementMap.GetReplicaCount(), isReversible)
 		switch {
 		// A dry run lists what the replaced disks leave lost, so that the operator can decide on --force.
 		case silence == nil, options.IsDryRun && len(losses.UnreachableNodes) == 0:
 		case options.RequiresReversibility && !isReversible:
-			return fmt.Errorf("%w that were written after the restore; start them, "+
+			return fmt.Errorf("%w that were written after the restore; start them with their disks and SSDs, "+
 				"or run `photostore object drop-lost --force` if those disks are lost", silence)
 		case !options.IgnoresUnreachableNodes:
-			return fmt.Errorf("%w; start them, or give --force if those disks are lost", silence)
+			return fmt.Errorf("%w; start them with their disks and SSDs, or give --force if those are lost", silence)
 		}
 		if losses.Versions, err = excludeLockedVersions(ctx, index, losses.Versions, options, report); err != nil {
 			return err
@@ -130,8 +129,8 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 // purgeLostDeletions takes the lost blobs of removed versions out of the index. Their partitions would otherwise count
 // as unavailable for the rest of the grace period.
 func purgeLostDeletions(ctx context.Context, index *metaclient.Client, ignoresUnreachableNodes bool) error {
-	return fsck.WalkLostDeletions(ctx, index, func(lost []*indexcmd.PurgeLostBlobs, unanswered []*ring.Node) error {
-		if len(unanswered) > 0 && !ignoresUnreachableNodes {
+	return fsck.WalkLostDeletions(ctx, index, func(lost []*indexcmd.PurgeLostBlobs, nodes []fsck.UnsearchedNode) error {
+		if len(nodes) > 0 && !ignoresUnreachableNodes {
 			return nil
 		}
 		var commands []indexcmd.Command
@@ -165,20 +164,27 @@ func excludeLockedVersions(
 	return unlocked, nil
 }
 
-// checkUnansweredNodes fails if nodes, which did not answer a search, may hold the blobs that it did not find.
+// checkUnsearchedNodes fails if nodes, which a search has not covered, may hold the blobs that it did not find.
 //
 // During a restore, a disk that was not searched deletes nothing, and a later salvage exports what was dropped. It
 // then suffices that nodes cannot hold all copies of an object. At any other time, a returning disk deletes them.
-func checkUnansweredNodes(nodes []*ring.Node, replicaCount int, isReversible bool) error {
-	var unreachableNames, replacedNames, causes []string
+func checkUnsearchedNodes(nodes []fsck.UnsearchedNode, replicaCount int, isReversible bool) error {
+	var unreachableNames, replacedNames, uncertainties, causes []string
+	replacedCount := 0
 	for _, node := range nodes {
-		if node.State == ring.NodeReplaced {
+		if node.IsReplaced() {
+			replacedCount++
+		}
+		switch {
+		case node.Uncertainty.Kind != 0:
+			uncertainties = append(uncertainties, fmt.Sprintf("%s (%s)", node.Name, node.Uncertainty.Reason))
+		case node.IsReplaced():
 			replacedNames = append(replacedNames, node.Name)
-		} else {
+		default:
 			unreachableNames = append(unreachableNames, node.Name)
 		}
 	}
-	if len(nodes) == 0 || (isReversible && !mayHoldEveryCopy(len(unreachableNames), len(replacedNames), replicaCount)) {
+	if len(nodes) == 0 || (isReversible && !mayHoldEveryCopy(len(nodes)-replacedCount, replacedCount, replicaCount)) {
 		return nil
 	}
 	for prefix, names := range map[string][]string{
@@ -188,8 +194,13 @@ func checkUnansweredNodes(nodes []*ring.Node, replicaCount int, isReversible boo
 			causes = append(causes, prefix+strings.Join(names, ", "))
 		}
 	}
-	slices.Sort(causes)
-	return fmt.Errorf("%s do not answer, and may hold the only copies of some objects", strings.Join(causes, " and "))
+	if slices.Sort(causes); len(causes) > 0 {
+		causes[len(causes)-1] += " do not answer"
+	}
+	if slices.Sort(uncertainties); len(uncertainties) > 0 {
+		causes = append(causes, "the data nodes "+strings.Join(uncertainties, ", ")+" cannot read all their storage")
+	}
+	return fmt.Errorf("%s, and may hold the only copies of some objects", strings.Join(causes, " and "))
 }
 
 // followsRestore reports whether version has a blob of the current lineage, which salvage never exports.

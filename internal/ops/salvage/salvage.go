@@ -92,7 +92,9 @@ type salvager struct {
 
 	mutex          sync.Mutex
 	reachableNodes map[model.NodeID]*ring.Node
-	// replacedDiskCount counts the replaced nodes that were not searched.
+	// uncertainties has the nodes that answer, but whose listings may be incomplete.
+	uncertainties map[model.NodeID]wire.Uncertainty
+	// replacedDiskCount counts the replaced nodes that were not searched, and those with a lost log or page.
 	replacedDiskCount int
 	report            Report
 	progress          Progress
@@ -102,6 +104,7 @@ type salvager struct {
 func Run(ctx context.Context, index *metaclient.Client, options Options) (report *Report, err error) {
 	s := &salvager{
 		Options: options, index: index, buckets: newBucketCache(index), reachableNodes: map[model.NodeID]*ring.Node{},
+		uncertainties: map[model.NodeID]wire.Uncertainty{},
 	}
 	s.transport = index.GetTransport()
 	if err := s.loadCluster(ctx); err != nil {
@@ -112,9 +115,11 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (report
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, records.remove()) }()
+	s.checkListings(ctx)
 	if err := s.scanDisks(ctx, index, records); err != nil {
 		return nil, err
 	}
+	s.checkListings(ctx)
 	workers, workerCtx := errgroup.WithContext(ctx)
 	workers.SetLimit(options.Concurrency)
 	visitErr := records.visitKeys(func(group []record) error {
@@ -127,6 +132,7 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (report
 	if err := errors.Join(visitErr, ctx.Err()); err != nil {
 		return nil, err
 	}
+	s.excludeUncertainNodes()
 	s.report.MayMissUploads = mayHoldEveryCopy(
 		len(s.report.UnreachableNodes), s.replacedDiskCount, s.placementMap.GetReplicaCount())
 	s.report.searchedNodes = s.reachableNodes

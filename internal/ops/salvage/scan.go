@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -63,6 +64,37 @@ func (s *salvager) recordUnreachableNode(node *ring.Node, cause error) {
 		s.replacedDiskCount++
 	} else if node.State != ring.NodeRetired {
 		s.report.UnreachableNodes[node.Name] = cause.Error()
+	}
+}
+
+// checkListings records the nodes whose listings may lack a record. It precedes and follows a scan, during which a disk
+// may fail or a node may restart with its SSD.
+func (s *salvager) checkListings(ctx context.Context) {
+	s.visitNodes(func(node *ring.Node) error {
+		response, err := callNode(ctx, s, node, wire.MethodCheckCopies, &wire.CheckCopiesRequest{DiskID: node.Disk})
+		if err != nil || response.Uncertainty.Kind == 0 {
+			return err
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		uncertainty := s.uncertainties[node.ID]
+		uncertainty.RaiseTo(response.Uncertainty)
+		s.uncertainties[node.ID] = uncertainty
+		return nil
+	})
+}
+
+// excludeUncertainNodes follows the export of what those nodes could read. One with an unavailable device does not
+// count as searched, so it deletes nothing until a later run. What the others cannot read is not expected back.
+func (s *salvager) excludeUncertainNodes() {
+	for id, uncertainty := range s.uncertainties {
+		switch node := s.reachableNodes[id]; {
+		case node == nil:
+		case uncertainty.Kind == wire.UncertaintyUnavailableDevice:
+			s.recordUnreachableNode(node, errors.New(uncertainty.Reason))
+		default:
+			s.replacedDiskCount++
+		}
 	}
 }
 

@@ -10,7 +10,7 @@ import {
  * @typedef {{node: string, zone: string, rack: string, host: string, state: string}} Copy
  * @typedef {{code: string, fragments: number, intact_fragments: number, required_fragments: number}} Stripe
  * @typedef {{size: number, modified_at: string, replicas: number, intact_copies: number, verified: boolean,
- *   weakest_stripe?: Stripe, blobs: {copies: Copy[]}[]}} ObjectLocation
+ *   weakest_stripe?: Stripe, unknown_copy_nodes?: Record<string, string>, blobs: {copies: Copy[]}[]}} ObjectLocation
  */
 
 const pollIntervalMilliseconds = 5000;
@@ -36,6 +36,7 @@ export async function pollBuckets() {
 /** @type {(location: ObjectLocation) => HTMLElement[]} */
 function describeLocation({
   size, modified_at: modifiedAt, replicas, intact_copies: intactCount, weakest_stripe: stripe, verified, blobs,
+  unknown_copy_nodes: unknownCopyNodes = {},
 }) {
   const details = `${formatBytes(size)}, written ${new Date(modifiedAt).toLocaleString()}`;
   if (blobs.length === 0) return [createNote(`${details}. It is empty, so only the index holds it.`)];
@@ -50,6 +51,8 @@ function describeLocation({
   return [
     createElement("p", {}, createElement("strong", {}, summary)),
     createNote(`${details}. Checked at ${new Date().toLocaleTimeString()}, ${verified ? "byte for byte" : "without reading the bytes"}.`),
+    ...Object.entries(unknownCopyNodes).map(([name, reason]) =>
+      createNote(`The copy on ${name} could not be checked, and may be intact: ${reason}`)),
     createElement("table", { class: "cards" }, ...createRows(["Node", "Zone", "Rack", "Host", "Blobs", "Copy"], rows)),
   ];
 }
