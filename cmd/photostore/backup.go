@@ -56,7 +56,9 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	writer := archive.BackupWriter{Transport: client.GetTransport(), Operator: getOperator(), PublicKey: publicKey}
+	writer := archive.BackupWriter{
+		Transport: client.GetTransport(), Operator: getOperator(), PublicKey: publicKey, Clock: new(archive.Clock),
+	}
 	if c.Follow {
 		return c.followLog(ctx, writer)
 	}
@@ -99,6 +101,9 @@ func (c *backupCommand) writeSingleBackup(
 		if pendingKey, err = keyring.FindPendingKey(ctx, client); err != nil {
 			return err
 		}
+		if err := writer.Clock.Synchronize(ctx, client); err != nil {
+			return err
+		}
 	} else if err := client.CheckAddresses(ctx); err != nil {
 		return err
 	}
@@ -109,7 +114,7 @@ func (c *backupCommand) writeSingleBackup(
 	}
 	directory := c.Directory
 	if c.Keep > 0 {
-		directory, err = writeBackupSeries(c.Directory, int(c.Keep), time.Now(), writeBackup)
+		directory, err = writeBackupSeries(c.Directory, int(c.Keep), writer.Clock.ReadTime(), writeBackup)
 	} else {
 		err = writeBackup(directory)
 	}

@@ -56,7 +56,8 @@ func (c *checkErasedCommand) runCheck(ctx context.Context) (*deletionproof.Repor
 	return deletionproof.Run(ctx, client, deletionproof.Options{
 		Before: c.Before.Time, Bucket: bucket, Prefix: prefix, BackupDirectories: c.Backups, HasNoBackups: c.NoBackups,
 		HasCheckedDestinations: c.CheckedDestinations, FindOldestBackupFile: archive.FindOldestFile,
-		NodeTimeout: c.Timeout, OnProgress: newProgressPrinter(), VersionsGoneAt: c.VersionsGone.Time,
+		FindLowestBackupIndex: archive.FindLowestLogIndex,
+		NodeTimeout:           c.Timeout, OnProgress: newProgressPrinter(), VersionsGoneAt: c.VersionsGone.Time,
 		HasWipedReplacedDisks: c.WipedReplacedDisks, HasWipedUnknownDisks: c.WipedUnknownDisks,
 	})
 }

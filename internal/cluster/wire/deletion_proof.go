@@ -31,4 +31,6 @@ type EraseGarbageResponse struct {
 type ErasurePass struct {
 	ErasedUntil int64 `cbor:"1,keyasint" json:"erased_until"`
 	EndedAt     int64 `cbor:"2,keyasint" json:"ended_at"`
+	// EndIndex is the log index that the node had applied at EndedAt. It is zero before release 0.6.0.
+	EndIndex model.LogIndex `cbor:"1451,keyasint,omitempty" json:"end_index,omitempty"`
 }

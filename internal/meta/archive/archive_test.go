@@ -305,10 +305,10 @@ func TestRetentionKeepsWhatTheCutoffNeeds(t *testing.T) {
 		f.runSeconds(4)
 		f.addCheckpoint()
 	}
-	require.NoError(t, removeExpiredFiles(f.directory, getTestTime(4000)))
+	require.NoError(t, removeExpiredFiles(f.directory, getTestCutoff(4000)))
 	f.requireRestoredIndex(1, getTestTime(0))
 
-	require.NoError(t, removeExpiredFiles(f.directory, getTestTime(10_000)))
+	require.NoError(t, removeExpiredFiles(f.directory, getTestCutoff(10_000)))
 	f.requireRestoredIndex(21, getTestTime(10_000))
 	paths, err := filepath.Glob(filepath.Join(f.directory, "*", "*-*"))
 	require.NoError(t, err)
@@ -346,12 +346,12 @@ func TestRetentionRemovesDamagedFilesWhenTheyExpire(t *testing.T) {
 	f.runSeconds(4)
 	f.addCheckpoint()
 
-	err := removeExpiredFiles(f.directory, getTestTime(4000))
+	err := removeExpiredFiles(f.directory, getTestCutoff(4000))
 	for _, directory := range []string{damagedChain, damagedCheckpoint} {
 		assert.ErrorContains(t, err, directory)
 		require.DirExists(t, directory)
 	}
-	require.NoError(t, removeExpiredFiles(f.directory, getTestTime(5000)))
+	require.NoError(t, removeExpiredFiles(f.directory, getTestCutoff(5000)))
 	require.NoDirExists(t, damagedChain)
 	require.NoDirExists(t, damagedCheckpoint)
 	f.requireRestoredIndex(11, time.Time{})
@@ -361,7 +361,7 @@ func TestSegmentIsAsOldAsItsFirstFrame(t *testing.T) {
 	f := newFixture(t, 7)
 	f.runSeconds(5)
 	f.addCheckpoint()
-	require.NoError(t, removeExpiredFiles(f.directory, getTestTime(5000)))
+	require.NoError(t, removeExpiredFiles(f.directory, getTestCutoff(5000)))
 	abandoned, err := renameio.TempFile(f.writer.directory, filepath.Join(f.writer.directory, chainRecordName))
 	require.NoError(t, err)
 	_, err = abandoned.WriteString("a record that a crash left")

@@ -23,12 +23,14 @@ type BackupWriter struct {
 	Operator string
 	// PublicKey is nil for a backup that is not encrypted.
 	PublicKey *PublicKey
+	// Clock dates the backups. If it is nil, this host's clock does.
+	Clock *Clock
 }
 
 func (w BackupWriter) newReceiver(files vfs.FS) checkpoint.Receiver {
 	return checkpoint.Receiver{
 		FS: files, Client: w.Transport, Verifier: index.CheckpointVerifier{}, Operator: w.Operator,
-		CallTimeout: backupCallTimeout,
+		CallTimeout: backupCallTimeout, ReadClusterTime: w.Clock.ReadTime,
 	}
 }
 

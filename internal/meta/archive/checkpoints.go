@@ -35,9 +35,12 @@ func (f *follower) runCheckpoints(ctx context.Context, current *chain) {
 	}
 	var backoff wait.Backoff
 	wait.RunSteps(ctx, f.checkpointWakeups, func() time.Duration {
-		f.applyRetention(ctx)
+		// Without the cluster time nothing expires. copyLog warns of a cluster that does not answer.
+		if f.Writer.Clock.Synchronize(ctx, f.Client) == nil {
+			f.applyRetention(ctx)
+		}
 		// The absolute value keeps a clock that was wrong from postponing the checkpoint.
-		if delay := f.CheckpointInterval - time.Since(time.UnixMilli(f.checkpointAt.Load())).Abs(); delay > 0 {
+		if delay := f.CheckpointInterval - f.getCheckpointAge().Abs(); delay > 0 {
 			return min(delay, retentionInterval)
 		}
 		if err := f.addCheckpoint(ctx, current); err != nil && ctx.Err() == nil {
@@ -49,8 +52,21 @@ func (f *follower) runCheckpoints(ctx context.Context, current *chain) {
 	})
 }
 
+func (f *follower) getCheckpointAge() time.Duration {
+	return f.Writer.Clock.ReadTime().Sub(time.UnixMilli(f.checkpointAt.Load()))
+}
+
+// retentionCutoff is the start of the retention period by two clocks. A checkpoint precedes it only if both agree,
+// so one clock that is wrong now, or was wrong when the checkpoint was written, removes nothing.
+type retentionCutoff struct{ clusterTime, hostTime time.Time }
+
+func (c retentionCutoff) hasPassed(stored storedCheckpoint) bool {
+	return !stored.createdAt.After(c.clusterTime) && !stored.hostTime.After(c.hostTime)
+}
+
 func (f *follower) applyRetention(ctx context.Context) {
-	cutoff, err := verifyRetainedCheckpoint(ctx, f.Directory, time.Now().Add(-f.Retention))
+	cutoff, err := verifyRetainedCheckpoint(ctx, f.Directory,
+		retentionCutoff{f.Writer.Clock.ReadTime().Add(-f.Retention), time.Now().Add(-f.Retention)})
 	if err != nil {
 		f.Logger.Warn("keeping some expired files, because the checkpoint after them is not verified", "error", err)
 	}
@@ -97,7 +113,7 @@ func (f *follower) addCheckpoint(ctx context.Context, current *chain) (err error
 	defer f.filesMutex.Unlock()
 	directory := joinNumberedPath(current.directory, checkpointPrefix, uint64(backup.Index))
 	// Without a new log entry, the checkpoint exists already. It is replaced only if it is damaged.
-	if _, err := readCreationTime(directory); err != nil || f.checkpointAt.Load() == 0 {
+	if _, err := readManifest(directory); err != nil || f.checkpointAt.Load() == 0 {
 		if err := os.RemoveAll(directory); err != nil {
 			return err
 		}
@@ -108,14 +124,14 @@ func (f *follower) addCheckpoint(ctx context.Context, current *chain) (err error
 	if err := fsync.SyncDirectory(vfs.Default, current.directory); err != nil {
 		return err
 	}
-	f.setNewestCheckpoint(storedCheckpoint{directory, uint64(backup.Index), backup.CreatedAt})
+	f.setNewestCheckpoint(newStoredCheckpoint(directory, uint64(backup.Index), backup))
 	f.Logger.Info("wrote a checkpoint; the archive can be restored", "log_index", backup.Index)
 	return nil
 }
 
 // removeExpiredFiles keeps the newest checkpoint that was created by cutoff, and everything after it.
 // Damaged files expire like the others. The error also names those that have not expired yet.
-func removeExpiredFiles(archiveDirectory string, cutoff time.Time) error {
+func removeExpiredFiles(archiveDirectory string, cutoff retentionCutoff) error {
 	chainNumbers, err := listNumbers(archiveDirectory, chainPrefix)
 	if err != nil {
 		return err
@@ -133,7 +149,9 @@ func removeExpiredFiles(archiveDirectory string, cutoff time.Time) error {
 
 // listExpiredPaths returns the paths in an order in which the archive stays valid after each removal, and
 // the damage of the other files. It does not read an expired chain.
-func listExpiredPaths(archiveDirectory string, chainNumbers []uint64, cutoff time.Time) (paths []string, damage error) {
+func listExpiredPaths(
+	archiveDirectory string, chainNumbers []uint64, cutoff retentionCutoff,
+) (paths []string, damage error) {
 	for chainIndex, number := range slices.Backward(chainNumbers) {
 		keptChain := loadChain(archiveDirectory, number)
 		if keptChain.recordDamage != nil {
@@ -141,7 +159,7 @@ func listExpiredPaths(archiveDirectory string, chainNumbers []uint64, cutoff tim
 			continue
 		}
 		for _, kept := range slices.Backward(keptChain.checkpoints) {
-			if kept.createdAt.After(cutoff) {
+			if !cutoff.hasPassed(kept) {
 				continue
 			}
 			for _, expiredNumber := range chainNumbers[:chainIndex] {
@@ -177,11 +195,11 @@ func (c *chain) listPathsBefore(kept storedCheckpoint) (paths []string) {
 // verifyRetainedCheckpoint reads the newest checkpoint up to cutoff, unless it is the oldest of the archive.
 // If that fails, it continues with the one before, and returns a cutoff that retains it.
 func verifyRetainedCheckpoint(
-	ctx context.Context, archiveDirectory string, cutoff time.Time,
-) (_ time.Time, damage error) {
+	ctx context.Context, archiveDirectory string, cutoff retentionCutoff,
+) (_ retentionCutoff, damage error) {
 	numbers, err := listNumbers(archiveDirectory, chainPrefix)
 	if err != nil {
-		return time.Time{}, err
+		return retentionCutoff{}, err
 	}
 	var checkpoints []storedCheckpoint
 	for _, number := range numbers {
@@ -190,13 +208,13 @@ func verifyRetainedCheckpoint(
 		}
 	}
 	for index, kept := range slices.Backward(checkpoints) {
-		if index > 0 && !kept.createdAt.After(cutoff) {
+		if index > 0 && cutoff.hasPassed(kept) {
 			// An encrypted checkpoint of release 0.3.0 cannot be verified, and the files before it must expire too.
 			err := verifyWholeCheckpoint(ctx, kept.directory)
 			if err == nil || damage == nil && errors.Is(err, errNoRecoveryKey) {
 				break
 			}
-			cutoff, damage = kept.createdAt.Add(-time.Nanosecond), errors.Join(damage, err)
+			cutoff.clusterTime, damage = kept.createdAt.Add(-time.Nanosecond), errors.Join(damage, err)
 		}
 	}
 	return cutoff, damage

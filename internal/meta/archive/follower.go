@@ -42,7 +42,8 @@ var errGroupAdded = errors.New("the chain continues in another group")
 type FollowConfig struct {
 	Directory string
 	Client    *metaclient.Client
-	Writer    BackupWriter
+	// Writer has a Clock.
+	Writer BackupWriter
 	// Retention is how far into the past the archive can restore.
 	Retention          time.Duration
 	CheckpointInterval time.Duration
@@ -150,7 +151,10 @@ func (f *follower) waitForState(ctx context.Context) (indexquery.State, error) {
 			return state, fmt.Errorf("%s is the archive of cluster %016x, and the metadata nodes belong to %016x",
 				f.Directory, f.record.Cluster, state.Cluster)
 		} else if err == nil {
-			if err = keyring.EnsureFirstKey(ctx, f.Client); err == nil {
+			err = keyring.EnsureFirstKey(ctx, f.Client)
+		}
+		if err == nil {
+			if err = f.Writer.Clock.Synchronize(ctx, f.Client); err == nil {
 				return state, nil
 			}
 		}
@@ -176,7 +180,7 @@ func (f *follower) startChain(ctx context.Context) (*chain, error) {
 		return nil, err
 	}
 	f.record = archiveRecord{Cluster: state.Cluster, NewestChain: f.record.NewestChain + 1}
-	return createChain(f.Directory, f.record, state.Witness, f.Writer.PublicKey, time.Now().UTC())
+	return createChain(f.Directory, f.record, state.Witness, f.Writer.PublicKey, f.Writer.Clock.ReadTime().UTC())
 }
 
 // createChain creates record.NewestChain, whose log begins after start.
@@ -223,7 +227,7 @@ func (f *follower) copyLog(ctx context.Context, writer *logWriter) error {
 	ticker := time.NewTicker(changelog.PollInterval)
 	defer ticker.Stop()
 	for truncatedCount := 0; ; {
-		requestedAt := time.Now()
+		requestedAt := f.Writer.Clock.ReadTime()
 		page, err := reader.ReadAfter(ctx, writer.getReadPosition())
 		if continued, isContinued := errors.AsType[changelog.NewGroupError](err); isContinued {
 			writer.LaterGroups = append(slices.Clip(writer.LaterGroups), continued.Group)
@@ -248,7 +252,8 @@ func (f *follower) copyLog(ctx context.Context, writer *logWriter) error {
 		}
 		truncatedCount = 0
 		if len(page.Entries) > 0 {
-			if err := writer.appendPage(page, time.Now(), min(maxSegmentAge, f.CheckpointInterval)); err != nil {
+			err := writer.appendPage(page, f.Writer.Clock.ReadTime(), min(maxSegmentAge, f.CheckpointInterval))
+			if err != nil {
 				return err
 			}
 		}
@@ -265,7 +270,7 @@ func (f *follower) verifyRestorableTime(ctx context.Context) int64 {
 	f.filesMutex.Lock()
 	defer f.filesMutex.Unlock()
 	currentAt := f.currentAt.Load()
-	if currentAt == 0 || time.Since(time.UnixMilli(f.checkpointAt.Load())) >= f.Retention+2*f.CheckpointInterval {
+	if currentAt == 0 || f.getCheckpointAge() >= f.Retention+2*f.CheckpointInterval {
 		return 0
 	}
 	var stored archiveRecord

@@ -138,6 +138,12 @@ type storedCheckpoint struct {
 	index     uint64
 	// createdAt precedes the checkpoint, which has every write that was acknowledged by then.
 	createdAt time.Time
+	// hostTime is the archive's own clock at createdAt.
+	hostTime time.Time
+}
+
+func newStoredCheckpoint(directory string, index uint64, manifest *checkpoint.Backup) storedCheckpoint {
+	return storedCheckpoint{directory, index, manifest.CreatedAt, cmp.Or(manifest.HostTime, manifest.CreatedAt)}
 }
 
 type damagedCheckpoint struct {
@@ -159,12 +165,17 @@ func joinNumberedPath(directory, prefix string, number uint64) string {
 	return filepath.Join(directory, fmt.Sprintf("%s%012d", prefix, number))
 }
 
+func parseNumberedName(name, prefix string) (number uint64, isNumbered bool) {
+	digits, hasPrefix := strings.CutPrefix(name, prefix)
+	number, err := strconv.ParseUint(digits, 10, 64)
+	return number, hasPrefix && err == nil
+}
+
 // listNumbers is the inverse of joinNumberedPath. The numbers are in ascending order.
 func listNumbers(directory, prefix string) (numbers []uint64, err error) {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		digits, hasPrefix := strings.CutPrefix(entry.Name(), prefix)
-		if number, err := strconv.ParseUint(digits, 10, 64); hasPrefix && err == nil {
+		if number, isNumbered := parseNumberedName(entry.Name(), prefix); isNumbered {
 			numbers = append(numbers, number)
 		}
 	}
@@ -178,12 +189,12 @@ func loadChain(archiveDirectory string, number uint64) *chain {
 	indexes, checkpointsErr := listNumbers(loaded.directory, checkpointPrefix)
 	for _, index := range indexes {
 		directory := joinNumberedPath(loaded.directory, checkpointPrefix, index)
-		createdAt, err := readCreationTime(directory)
+		manifest, err := readManifest(directory)
 		if err != nil {
 			loaded.damagedCheckpoints = append(loaded.damagedCheckpoints, damagedCheckpoint{directory, index, err})
 			continue
 		}
-		loaded.checkpoints = append(loaded.checkpoints, storedCheckpoint{directory, index, createdAt})
+		loaded.checkpoints = append(loaded.checkpoints, newStoredCheckpoint(directory, index, &manifest))
 	}
 	starts, segmentsErr := listNumbers(loaded.directory, segmentPrefix)
 	loaded.segmentStarts, loaded.recordDamage = starts, cmp.Or(recordErr, checkpointsErr, segmentsErr)
@@ -222,16 +233,15 @@ func loadChains(archiveDirectory string) (chains []*chain, err error) {
 	return chains, nil
 }
 
-func readCreationTime(backupDirectory string) (time.Time, error) {
-	var manifest checkpoint.Backup
+func readManifest(backupDirectory string) (manifest checkpoint.Backup, err error) {
 	encoded, err := os.ReadFile(filepath.Join(backupDirectory, backupManifestName))
 	if err == nil {
 		err = json.Unmarshal(encoded, &manifest)
 	}
 	if err != nil {
-		return time.Time{}, fmt.Errorf("%s is damaged: %w", backupDirectory, err)
+		return checkpoint.Backup{}, fmt.Errorf("%s is damaged: %w", backupDirectory, err)
 	}
-	return manifest.CreatedAt, nil
+	return manifest, nil
 }
 
 // isArchive tells an archive, even an incomplete one, from a single backup.

@@ -9,6 +9,11 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/meta/consensus/checkpoint"
 )
 
 // FindOldestFile returns the file under directory whose content was copied from the metadata nodes first,
@@ -26,6 +31,41 @@ func FindOldestFile(directory string) (oldestPath string, oldestTime time.Time, 
 		return err
 	})
 	return oldestPath, oldestTime, err
+}
+
+// FindLowestLogIndex is FindOldestFile by the position in the log, which no clock can falsify. A file that has no
+// position and is dated in the future may be of any age, and counts with the index zero.
+func FindLowestLogIndex(directory string) (lowestPath string, lowestIndex model.LogIndex, err error) {
+	err = walkFiles(directory, map[string]bool{}, func(path string) error {
+		index, hasIndex, err := readLogIndex(path)
+		if hasIndex && (lowestPath == "" || index < lowestIndex) {
+			lowestPath, lowestIndex = path, index
+		}
+		return err
+	})
+	return lowestPath, lowestIndex, err
+}
+
+func readLogIndex(path string) (_ model.LogIndex, hasIndex bool, _ error) {
+	info, err := os.Stat(path)
+	if err != nil || info.Size() == 0 {
+		return 0, false, err
+	}
+	if start, isSegment := parseNumberedName(info.Name(), segmentPrefix); isSegment {
+		return model.LogIndex(start), true, nil
+	}
+	parent := filepath.Dir(path)
+	if info.Name() == backupManifestName {
+		manifest, err := readManifest(parent)
+		return manifest.Index, err == nil, err
+	}
+	backupDirectory := filepath.Dir(parent)
+	if parent != checkpoint.GetFilesDirectory(vfs.Default, backupDirectory) ||
+		time.Until(info.ModTime()) <= model.MaxUnconfirmedClockStep {
+		return 0, false, nil
+	}
+	_, err = os.Stat(filepath.Join(backupDirectory, backupManifestName))
+	return 0, err != nil, nil
 }
 
 // walkFiles visits the files under directory. visitedRoots has resolved paths, and ends a cycle of symbolic links.
@@ -74,7 +114,8 @@ func readCopyTime(path string) (time.Time, error) {
 	case err != nil || info.Size() == 0:
 		return time.Time{}, err
 	case info.Name() == backupManifestName:
-		return readCreationTime(filepath.Dir(path))
+		manifest, err := readManifest(filepath.Dir(path))
+		return manifest.CreatedAt, err
 	case strings.HasPrefix(info.Name(), segmentPrefix):
 		file, err := os.Open(path)
 		if err != nil {

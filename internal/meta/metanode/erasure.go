@@ -79,7 +79,7 @@ func (p *erasureProgress) isPassDue(now time.Time, interval time.Duration) bool 
 	return !p.Index.IsDone || !p.RewrittenAt.IsZero() || now.Sub(p.Start.Time).Abs() >= interval
 }
 
-func (p *erasureProgress) recordCompletePass(now time.Time) {
+func (p *erasureProgress) recordCompletePass(now time.Time, appliedIndex model.LogIndex) {
 	p.RewrittenAt = time.Time{}
 	p.ErasedUntil = cmp.Or(p.PreviousStart.AppliedUntil, p.ErasedUntil)
 	if !p.OldestCompletion.IsZero() && p.OldestCompletion.Before(p.ErasedUntil) {
@@ -87,7 +87,7 @@ func (p *erasureProgress) recordCompletePass(now time.Time) {
 	}
 	kept := p.Passes[max(0, len(p.Passes)+1-maxRecordedPassCount):]
 	p.Passes = append(slices.Clone(kept),
-		wire.ErasurePass{ErasedUntil: p.ErasedUntil.UnixMilli(), EndedAt: now.UnixMilli()})
+		wire.ErasurePass{ErasedUntil: p.ErasedUntil.UnixMilli(), EndedAt: now.UnixMilli(), EndIndex: appliedIndex})
 }
 
 // recordDatabase forgets the passes, and ends a running one, if a snapshot has brought another member's files.
@@ -195,7 +195,8 @@ func (n *node) runErasureStep(ctx context.Context, progress *erasureProgress, in
 	if !progress.RewrittenAt.IsZero() {
 		isNoneLeft, err := n.group.CloseIdleCheckpoints(progress.RewrittenAt, max(interval, minCheckpointIdleTime))
 		if isNoneLeft {
-			progress.recordCompletePass(time.Now())
+			appliedIndex, _ := n.index.GetAppliedTime()
+			progress.recordCompletePass(time.Now(), appliedIndex)
 		}
 		return err
 	}

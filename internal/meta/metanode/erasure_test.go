@@ -12,7 +12,7 @@ func TestPassUnderAFastClockProvesNoLaterErasure(t *testing.T) {
 	var progress erasureProgress
 	runPass := func(startedAt time.Time) {
 		progress.PreviousStart, progress.Start = progress.Start, erasureMark{Time: startedAt, AppliedUntil: startedAt}
-		progress.recordCompletePass(startedAt)
+		progress.recordCompletePass(startedAt, 0)
 	}
 	for _, offset := range []time.Duration{-time.Hour, time.Hour, 2 * time.Hour} {
 		runPass(now.Add(offset))

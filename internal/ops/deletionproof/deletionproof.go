@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 )
 
 // Options configure a check.
@@ -36,6 +37,8 @@ type Options struct {
 	HasNoBackups      bool
 	// FindOldestBackupFile returns the file whose content left the metadata nodes first, or an empty path.
 	FindOldestBackupFile func(directory string) (path string, copiedAt time.Time, err error)
+	// FindLowestBackupIndex does so by the position in the log.
+	FindLowestBackupIndex func(directory string) (path string, index model.LogIndex, err error)
 	// HasCheckedDestinations states that the mirrors' destinations have erased what they were told to delete.
 	HasCheckedDestinations bool
 	// HasWipedReplacedDisks states that the replaced disks that have left the cluster are wiped or destroyed.

@@ -21,25 +21,21 @@ func (c *checker) checkMetadata(ctx context.Context) (holders []Holder, err erro
 		return nil, err
 	}
 	holders = c.listEventHolders(status.EventDestinations)
-	// A backup copies a member's files, so it is free of the deleted keys only if it began after erasedAt.
-	var erasedAt int64
+	// A backup copies a member's files, so it is free of the deleted keys only if it began after every member's pass.
+	var lastPass wire.ErasurePass
 	for _, member := range status.MetaNodes {
-		endedAt, err := c.findErasureTime(ctx, member)
+		pass, err := c.findErasurePass(ctx, member)
 		if err != nil {
-			holders, endedAt = append(holders, Holder{KindMetadataNode, member.Name, err.Error()}), math.MaxInt64
+			holders, pass.EndedAt = append(holders, Holder{KindMetadataNode, member.Name, err.Error()}), math.MaxInt64
 		}
-		erasedAt = max(erasedAt, endedAt)
+		lastPass.EndedAt, lastPass.EndIndex = max(lastPass.EndedAt, pass.EndedAt), max(lastPass.EndIndex, pass.EndIndex)
 	}
 	for _, directory := range c.BackupDirectories {
-		path, createdAt, err := c.FindOldestBackupFile(directory)
+		backups, err := c.findBackupBefore(directory, lastPass)
 		if err != nil {
 			return nil, fmt.Errorf("read the backups in %s: %w", directory, err)
 		}
-		if path != "" && createdAt.UnixMilli() < erasedAt {
-			holders = append(holders, Holder{KindBackup, filepath.Dir(path), fmt.Sprintf(
-				"it is from %s, before every metadata node had erased the keys and attributes",
-				formatTime(createdAt.UnixMilli()))})
-		}
+		holders = append(holders, backups...)
 	}
 	result, _, err := c.index.Query(ctx, indexquery.Query{Settings: true})
 	// A restore records its backup only from release 0.4.0 and model.Format2 on.
@@ -54,19 +50,43 @@ func (c *checker) checkMetadata(ctx context.Context) (holders []Holder, err erro
 	return holders, err
 }
 
-// findErasureTime returns when member first was without the keys that were deleted before c.removedBefore.
-func (c *checker) findErasureTime(ctx context.Context, member statusapi.MetaNodeStatus) (int64, error) {
+// findBackupBefore returns at most one backup that began before the end of pass. Its date may come from a wrong
+// clock, and its log index from before a restore, so either is enough to make it a holder.
+func (o *Options) findBackupBefore(directory string, pass wire.ErasurePass) ([]Holder, error) {
+	const reason = "it is from %s, before every metadata node had erased the keys and attributes"
+	path, createdAt, err := o.FindOldestBackupFile(directory)
+	if err != nil || path == "" {
+		return nil, err
+	} else if createdAt.UnixMilli() < pass.EndedAt {
+		return []Holder{{KindBackup, filepath.Dir(path), fmt.Sprintf(reason, formatTime(createdAt.UnixMilli()))}}, nil
+	}
+	path, index, err := o.FindLowestBackupIndex(directory)
+	switch {
+	case err != nil || path == "" || index >= max(1, pass.EndIndex):
+		return nil, err
+	case index == 0:
+		const undated = "it is unfinished and dated in the future, so its age is unknown"
+		return []Holder{{KindBackup, filepath.Dir(path), undated}}, nil
+	}
+	return []Holder{{KindBackup, filepath.Dir(path), fmt.Sprintf(reason, fmt.Sprint("log entry ", index))}}, nil
+}
+
+// findErasurePass returns the first pass after which member was without the keys that were deleted before
+// c.removedBefore.
+func (c *checker) findErasurePass(
+	ctx context.Context, member statusapi.MetaNodeStatus,
+) (none wire.ErasurePass, _ error) {
 	passes, err := wire.MethodListErasurePasses.Call(ctx, c.index.GetTransport(), member.Address, &rpc.Empty{})
 	if err != nil {
-		return 0, fmt.Errorf("it does not answer: %w", err)
+		return none, fmt.Errorf("it does not answer: %w", err)
 	}
 	coversTime := func(pass wire.ErasurePass) bool { return pass.ErasedUntil >= c.removedBefore.UnixMilli() }
 	if index := slices.IndexFunc(*passes, coversTime); index >= 0 {
-		return (*passes)[index].EndedAt, nil
+		return (*passes)[index], nil
 	}
 	const schedule = "the deleted keys and attributes leave it within about two periods of its --erasure-interval"
 	if len(*passes) == 0 {
-		return 0, fmt.Errorf("it has erased nothing yet; %s", schedule)
+		return none, fmt.Errorf("it has erased nothing yet; %s", schedule)
 	}
-	return 0, fmt.Errorf("it has erased up to %s; %s", formatTime((*passes)[len(*passes)-1].ErasedUntil), schedule)
+	return none, fmt.Errorf("it has erased up to %s; %s", formatTime((*passes)[len(*passes)-1].ErasedUntil), schedule)
 }

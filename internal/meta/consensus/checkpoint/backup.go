@@ -28,8 +28,11 @@ const maxBackupRoundCount = 5
 
 // Backup is the manifest of a backup.
 type Backup struct {
-	Version   int       `json:"version"`
+	Version int `json:"version"`
+	// CreatedAt is the cluster time, if the writer could read it, and HostTime the writer's own clock. Before release
+	// 0.6.0, CreatedAt was the writer's clock and HostTime was absent.
 	CreatedAt time.Time `json:"created_at"`
+	HostTime  time.Time `json:"host_time,omitzero"`
 	// Index and Record are the applied position of the checkpoint.
 	Index  model.LogIndex `json:"log_index"`
 	Record []byte         `json:"raft_record"`
@@ -59,7 +62,10 @@ func (r Receiver) WriteBackup(
 		r.AbortsSlowTransfer = round == 0 && len(addresses) > 1
 		var timedOutAddresses []string
 		for _, address := range addresses {
-			createdAt := time.Now().UTC()
+			backup := &Backup{Version: backupVersion, HostTime: time.Now().UTC()}
+			if backup.CreatedAt = backup.HostTime; r.ReadClusterTime != nil {
+				backup.CreatedAt = r.ReadClusterTime().UTC()
+			}
 			openCtx, cancel := r.applyCallTimeout(ctx)
 			checkpoint, err := wire.MethodOpenCheckpoint.WithOperator(r.Operator).Call(openCtx, r.Client, address,
 				&wire.OpenCheckpointRequest{MustBeCurrent: mustBeCurrent})
@@ -69,7 +75,7 @@ func (r Receiver) WriteBackup(
 				err = r.download(ctx, address, checkpoint, indexDirectory, downloadOptions{})
 			}
 			if err == nil {
-				return writeManifest(ctx, r.FS, directory, checkpoint, createdAt)
+				return writeManifest(ctx, r.FS, directory, checkpoint, backup)
 			}
 			if (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrSlowSource)) && ctx.Err() == nil {
 				timedOutAddresses = append(timedOutAddresses, address)
@@ -89,10 +95,9 @@ func (r Receiver) WriteBackup(
 }
 
 func writeManifest(
-	ctx context.Context, fileSystem vfs.FS, directory string, checkpoint *wire.Checkpoint, createdAt time.Time,
+	ctx context.Context, fileSystem vfs.FS, directory string, checkpoint *wire.Checkpoint, backup *Backup,
 ) (*Backup, error) {
-	backup := &Backup{Version: backupVersion, CreatedAt: createdAt, Index: checkpoint.Position.Index,
-		Record: checkpoint.Position.Record}
+	backup.Index, backup.Record = checkpoint.Position.Index, checkpoint.Position.Record
 	for _, file := range checkpoint.Files {
 		checksum, err := computeChecksum(ctx, fileSystem, fileSystem.PathJoin(directory, filesDirectory), file)
 		if err != nil {

@@ -26,6 +26,8 @@ type Receiver struct {
 	ID uint64
 	// Operator is logged by the member that provides a backup.
 	Operator string
+	// ReadClusterTime, if set, replaces this host's clock for Backup.CreatedAt.
+	ReadClusterTime func() time.Time
 	// CallTimeout, unless zero, limits each call to the member that provides a checkpoint. A member
 	// whose disk hangs keeps its connections alive, so no other error would end the call.
 	CallTimeout time.Duration
