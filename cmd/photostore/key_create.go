@@ -120,7 +120,11 @@ func (c *keyImportCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("the access key ID %.200q must be 3 to 128 letters, digits or characters of ._@+$-", c.ID)
 	}
 	// An argument would show the secret in the process list and the shell history.
-	secret, err := readImportedSecret(os.Stdin)
+	info, err := os.Stdin.Stat()
+	if err != nil {
+		return err
+	}
+	secret, err := readImportedSecret(os.Stdin, info.Mode()&os.ModeCharDevice != 0, c.ID)
 	if err != nil {
 		return err
 	}
@@ -136,13 +140,17 @@ func (c *keyImportCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// readImportedSecret returns the first line of input. It waits for further lines only if that could be a comment.
-func readImportedSecret(input io.Reader) (string, error) {
+// assignmentPattern matches a line of a credentials file, an environment file or a JSON document.
+var assignmentPattern = regexp.MustCompile(`(?i)secret_?(access_?)?key"?\s*[=:]`)
+
+// readImportedSecret returns the only line of input. On a terminal, it waits for further lines only if the first could
+// be a comment.
+func readImportedSecret(input io.Reader, isTerminal bool, id string) (string, error) {
 	reader := bufio.NewReader(io.LimitReader(textfile.NewReader(input), 2*maxSecretSize))
 	line, err := reader.ReadString('\n')
 	secret := textfile.TrimValue(line)
 	var rest []byte
-	if err == nil && strings.HasPrefix(secret, "#") {
+	if err == nil && (!isTerminal || strings.HasPrefix(secret, "#")) {
 		rest, err = io.ReadAll(reader)
 	}
 	isText := utf8.ValidString(secret) && !strings.ContainsFunc(secret, unicode.IsControl)
@@ -150,7 +158,10 @@ func readImportedSecret(input io.Reader) (string, error) {
 	case err != nil && !errors.Is(err, io.EOF):
 		return "", fmt.Errorf("read the secret from standard input: %w", err)
 	case textfile.TrimValue(string(rest)) != "":
-		return "", errors.New("the first line of standard input looks like a comment; give only the secret access key")
+		return "", errors.New("standard input has several lines, so the first may be a comment or a header; " +
+			"give only the secret access key")
+	case assignmentPattern.MatchString(secret) || strings.Contains(secret, id+","):
+		return "", errors.New("standard input looks like a line of a credentials file; give only the secret access key")
 	case len(secret) < minSecretSize || len(secret) > maxSecretSize || !isText:
 		return "", fmt.Errorf("the first line of standard input must be the secret access key: %d to %d bytes of text",
 			minSecretSize, maxSecretSize)
