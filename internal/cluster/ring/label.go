@@ -62,11 +62,13 @@ func FoldLabel(label string) string {
 			if hasSeparator && unicode.IsDigit(previous) && unicode.IsDigit(character) {
 				folded.WriteByte('-')
 			}
-			folded.WriteRune(replaceDigitLookalike(character))
+			folded.WriteRune(character)
 			previous, hasSeparator = character, false
 		}
 	}
-	return removeLeadingZeros(folded.String())
+	// The zero of "hel-01" leads its number only until the letter l has become a digit.
+	numbered := removeLeadingZeros(strings.ReplaceAll(folded.String(), "o", "0"))
+	return removeLeadingZeros(strings.ReplaceAll(numbered, "l", "1"))
 }
 
 // removeLeadingZeros keeps the last digit of each number.
@@ -89,16 +91,6 @@ func isASCII(text string) bool {
 func isInvisible(character rune) bool {
 	return !unicode.IsGraphic(character) || (character >= utf8.RuneSelf &&
 		unicode.In(character, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector))
-}
-
-func replaceDigitLookalike(character rune) rune {
-	switch character {
-	case 'o':
-		return '0'
-	case 'l':
-		return '1'
-	}
-	return character
 }
 
 // replaceConfusables replaces each character outside ASCII by its skeleton (UTS #39). A skeleton depends on the

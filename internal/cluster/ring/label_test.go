@@ -18,11 +18,14 @@ func TestSpellingsOfALabelAreEqual(t *testing.T) {
 			"\u202erack-1", "rack-1\x00", "rack\u20131", "rack\u22121", "ｒａｃｋ－１", "r\u0430\u0441k-1",
 			"rack-¹", "rack-1\ufe0f", "R\u0391C\u212a-1", "rack-01", "rack001", "rack-O1",
 		},
-		"hel-10":      {"HEL-1O", "hel10", "hel-1\u200d0", "\u041d\u0415L-10"},
-		"hämeenlinna": {"HÄMEENLINNA", "ha\u0308meenlinna", "hameenlinna"},
-		"стойка-1":    {"СТОЙКА-1", "Стойка 1", "cт\u006fйка-1"},
-		"r1-2":        {"r1 2", "r1.2", "r1\u20112", "r1 - 2", "r01-02"},
-		"":            {" ", "\r", "\u200b", `""`},
+		"hel-1":        {"hel-01", "HEL001", "hel-O1"},
+		"oslo-2":       {"oslo-02"},
+		"pool1-rail-3": {"pool01-rail-03"},
+		"hel-10":       {"HEL-1O", "hel10", "hel-1\u200d0", "\u041d\u0415L-10"},
+		"hämeenlinna":  {"HÄMEENLINNA", "ha\u0308meenlinna", "hameenlinna"},
+		"стойка-1":     {"СТОЙКА-1", "Стойка 1", "cт\u006fйка-1"},
+		"r1-2":         {"r1 2", "r1.2", "r1\u20112", "r1 - 2", "r01-02"},
+		"":             {" ", "\r", "\u200b", `""`},
 	} {
 		for _, spelling := range spellings {
 			assert.Equal(t, ring.FoldLabel(label), ring.FoldLabel(spelling), "%+q", spelling)
