@@ -160,3 +160,35 @@ func TestHelmChartIsValidAndItsPodsFormACluster(t *testing.T) {
 	require.Contains(t, harness.RequireSuccess(t,
 		harness.NewCommand(t, environment, harness.GetBinary(t), "bucket", "list", "--json")), `"objects": 20`)
 }
+
+func TestHelmChartRefusesValuesThatLeaveNodesWithoutPods(t *testing.T) {
+	harness.SkipWithoutPrograms(t)
+	t.Parallel()
+	harness.ReserveProcessors(t)
+	chart := filepath.Join(harness.GetRepositoryRoot(), "deploy/helm/photostore")
+	flags := []string{chart, "--set=image=photostore:test"}
+	toHelm := strings.NewReplacer("--server", "--kube-apiserver", "--token", "--kube-token",
+		"--certificate-authority", "--kube-ca-file", "--cache-dir", "--repository-cache")
+	for _, flag := range startAPIServer(t, harness.ReservePorts(t)) {
+		flags = append(flags, toHelm.Replace(flag))
+	}
+	applyZones := func(release, zones string) string {
+		arguments := append([]string{"upgrade", "--install", release, "--set-json=zones=[" + zones + "]"}, flags...)
+		if output, err := harness.NewCommand(t, nil, "helm", arguments...).CombinedOutput(); err != nil {
+			return string(output)
+		}
+		return ""
+	}
+	const (
+		unnamed = `{"name":"","meta":3,"data":6,"gateway":2}`
+		emptied = `{"name":"","meta":0,"data":0,"gateway":0}`
+		named   = `{"name":"northamerica-northeast1-a","meta":3,"data":6,"gateway":2}`
+	)
+	require.Contains(t, applyZones("photostore-production-1", named), "expected at most 52")
+	require.Empty(t, applyZones("store", unnamed))
+	require.Contains(t, applyZones("store", named), "no longer lists the zone")
+	require.Empty(t, applyZones("other", named))
+	for _, zones := range []string{unnamed + "," + named, emptied + "," + named, named} {
+		require.Empty(t, applyZones("store", zones))
+	}
+}
