@@ -8,6 +8,10 @@ import (
 
 // In format 4 the index cannot apply the attempt rule (invariant I6), so the leader applies its case 2 from
 // memory, with the messages of release 0.4.0. This file ends with model.OldestServedFormat 4.
+//
+// The format may rise between a change and the late request that would undo it. So every command carries its
+// indexcmd.Attempt, and every late one is checked both here and by the index. A change that the index has not recorded
+// was applied in format 4. Its gateway then knew no later format, and has sent its date here.
 
 // signedScopesPerGeneration bounds the dates to twice that many: 15 to 30 s of the peak write rate.
 const signedScopesPerGeneration = 1 << 17

@@ -39,7 +39,7 @@ const scopesPerGeneration = 1 << 18
 type Timing struct {
 	Arrivals []Arrival `cbor:"1,keyasint,omitempty"`
 	Claims   []Claim   `cbor:"2,keyasint,omitempty"`
-	// The remaining fields are set only in format 4.
+	// SignedChanges is set only while the gateway knows format 4, and LateCommands in every format. See signing.go.
 	SignedChanges []SignedChange `cbor:"3,keyasint,omitempty"`
 	LateCommands  []LateCommand  `cbor:"4,keyasint,omitempty"`
 }

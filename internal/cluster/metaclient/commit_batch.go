@@ -46,7 +46,7 @@ func (c *Core) PrepareBatch(batch *CommitBatch) *indexcmd.Batch {
 		return nil
 	}
 	c.commitBatchSizes.Observe(float64(len(batch.sent)))
-	batch.hasAttempts = known.Format >= model.Format5
+	batch.needsSignedChanges = known.Format < model.Format5
 	batch.built = c.buildBatch(batch, batch.sent, &known)
 	return batch.built
 }
@@ -146,9 +146,7 @@ func (c *Core) buildBatch(batch *CommitBatch, proposals []*Proposal, known *inde
 	}
 	for position, pending := range proposals {
 		built.Commands = append(built.Commands, pending.command)
-		if batch.hasAttempts {
-			built.Commands[position].Attempt = c.describeAttempt(pending)
-		}
+		built.Commands[position].Attempt = c.describeAttempt(pending)
 		if pending.isDelayed {
 			built.DelayedKnownIndexes[position] = pending.knownIndex
 		}

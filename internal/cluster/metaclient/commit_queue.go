@@ -90,8 +90,8 @@ type CommitBatch struct {
 	sent, postponed []*Proposal
 	built           *indexcmd.Batch
 	preparedAt      time.Time
-	// hasAttempts means that the format lets each command carry its indexcmd.Attempt.
-	hasAttempts bool
+	// needsSignedChanges means that the batch may be applied in format 4, which ignores each indexcmd.Attempt.
+	needsSignedChanges bool
 }
 
 // add reports false, and adds nothing, if the queue is full.

@@ -9,15 +9,17 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// addSigningDates describes the command at position to a leader in format 4. See arrivals/signing.go.
-func addSigningDates(timing *arrivals.Timing, position int, attempt *indexcmd.Attempt) {
+// addSigningDates describes the command at position to the leader. See arrivals/signing.go.
+func addSigningDates(timing *arrivals.Timing, position int, attempt *indexcmd.Attempt, includesChanges bool) {
 	if attempt == nil {
 		return
 	}
 	toMilliseconds := func(date uint32) int64 { return time.Unix(int64(date), 0).UnixMilli() }
-	for _, scope := range attempt.Scopes {
-		timing.SignedChanges = append(timing.SignedChanges,
-			arrivals.SignedChange{Scope: arrivals.Scope(scope), SignedAt: toMilliseconds(attempt.SignedAt)})
+	if includesChanges {
+		for _, scope := range attempt.Scopes {
+			timing.SignedChanges = append(timing.SignedChanges,
+				arrivals.SignedChange{Scope: arrivals.Scope(scope), SignedAt: toMilliseconds(attempt.SignedAt)})
+		}
 	}
 	if lateness := attempt.Lateness; lateness != nil {
 		late := arrivals.LateCommand{Position: position, Cutoff: toMilliseconds(lateness.LastConcurrentDate)}

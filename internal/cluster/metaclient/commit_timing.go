@@ -26,9 +26,7 @@ func (c *Core) DescribeTiming(batch *CommitBatch) *arrivals.Timing {
 		for _, scope := range scopes {
 			timing.Arrivals = append(timing.Arrivals, arrivals.Arrival{Scope: scope, Age: now.Sub(pending.arrivedAt)})
 		}
-		if !batch.hasAttempts {
-			addSigningDates(timing, position, c.describeAttempt(pending))
-		}
+		addSigningDates(timing, position, batch.built.Commands[position].Attempt, batch.needsSignedChanges)
 		if reading := pending.conflictReading; reading != nil {
 			timing.Claims = append(timing.Claims, arrivals.Claim{
 				Position: position, Scopes: pending.listOverwrittenScopes(),
