@@ -100,6 +100,9 @@ type keySyncSummary struct {
 }
 
 func (c *dataKeySyncCommand) Run(ctx context.Context) error {
+	if err := c.requireClusterSecret(); err != nil {
+		return err
+	}
 	credentials, err := c.loadCredentials()
 	if err != nil {
 		return err

@@ -17,6 +17,15 @@ import (
 
 const secretReloadInterval = time.Second
 
+// requireClusterSecret precedes a command that would not pass on a node's refusal of a read-only credential.
+func (f *secretFlags) requireClusterSecret() error {
+	credentials, err := f.loadCredentials()
+	if err == nil && credentials.IsReadOnly() {
+		return errors.New("a read-only credential does not allow this command; use the cluster secret")
+	}
+	return err
+}
+
 type secretCommand struct {
 	File         string `arg:"" optional:"" type:"path" help:"New file, which only its owner can read. Without it, the secret is printed."`
 	ReadOnlyFrom string `type:"existingfile" placeholder:"SECRET_FILE" help:"Derive a credential from this cluster secret that can show the status and the console, and can neither change anything nor read objects or keys."`

@@ -88,6 +88,9 @@ func formatReleases(status *statusapi.Status) string {
 type upgradeFinalizeCommand struct{ adminFlags }
 
 func (c *upgradeFinalizeCommand) Run(ctx context.Context) error {
+	if err := c.requireClusterSecret(); err != nil {
+		return err
+	}
 	client, err := c.connect()
 	if err != nil {
 		return err

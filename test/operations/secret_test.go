@@ -83,11 +83,13 @@ func TestReadOnlyCredentialShowsTheStatusAndNoSecret(t *testing.T) {
 	for _, command := range []string{
 		"object locate photos photo --deep",
 		"key create app --read photos", "data-key list", "data-key rotate", "node retire data-1", "collection off",
+		"data-key sync", "key revoke " + cluster.GetLayout().AccessKeyID, "upgrade finalize",
 		"background pause", "member remove meta-2", "fsck", "backup " + filepath.Join(t.TempDir(), "backup"),
 	} {
 		result := runReadOnly(command)
 		require.NotZero(t, result.ExitCode, command)
 		require.Contains(t, result.Stderr, "a read-only credential does not allow", command)
+		require.NotContains(t, result.Stderr, "majority", command)
 	}
 	result := runReadOnly("gateway --listen 127.0.0.1:0")
 	require.Contains(t, result.Stderr, "a node needs the cluster secret")

@@ -84,7 +84,7 @@ func (c *Client) read(
 	if err != nil {
 		return nil, newReadTimeoutError(cmp.Or(plan.lastErr, context.Cause(ctx)))
 	}
-	return winner.response, nil
+	return winner.response, winner.err
 }
 
 func newReadTimeoutError(cause error) error {
@@ -105,6 +105,9 @@ func (h *hedgedRead) StartAttempts(reporter hedge.Reporter[readOutcome], isLate 
 }
 
 func (h *hedgedRead) AcceptOutcome(outcome readOutcome) bool {
+	if model.CodeOf(outcome.err) == model.CodeAccessDenied {
+		return true // Every member refuses the credential.
+	}
 	// The end of ctx fails the calls in flight, which would hide the last refusal.
 	if outcome.err != nil && h.ctx.Err() == nil {
 		h.lastErr = outcome.err
