@@ -9,11 +9,12 @@
 //
 // # Format: wire protocol
 //
-// All traffic between nodes and from the admin commands is TLS 1.3 over TCP, with the ALPN name `photostore/5`, or
-// `photostore/4` if one end is release 0.4.0. The name tells which format the peer implements. A server answers every
-// call under an earlier name with an error. Each line of the cluster secret file gives an Ed25519 key (HKDF-SHA-256
-// with the info `photostore transport key 1`) and a self-signed certificate. Both ends present the certificate of
-// their first line and accept that of any line.
+// All traffic between nodes and from the admin commands is TLS 1.3 over TCP, with the ALPN name `photostore/6`, or
+// `photostore/5` or `photostore/4` if one end is release 0.5.0 or 0.4.0. The name tells which format the peer
+// implements. A server answers every call under an earlier name with an error.
+//
+// Each line of the cluster secret file gives an Ed25519 key (HKDF-SHA-256 with the info `photostore transport key 1`)
+// and a self-signed certificate. Both ends present the certificate of their first line and accept that of any line.
 //
 // A connection carries frames. Integers are big-endian.
 //

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc/stream"
 )
 
 // upgradeAdvice ends the refusal of an outdated process. IsFormatRefusal of earlier releases depends on this text.
@@ -41,6 +42,28 @@ func (s *Server) RestrictOutdatedCalls(method string, check func() error) {
 	s.outdatedCallChecks[method] = check
 }
 
+// RefusedCall describes a call that the server has refused for the Format of its Peer.
+type RefusedCall struct {
+	Peer   net.Addr
+	Format model.Format
+	// request is nil unless it can be read, and comes from a holder of the cluster secret.
+	request *stream.IncomingFrame
+}
+
+// ObserveFormatRefusals passes each such call to observe, which must neither block nor retain it. It is called before
+// Serve.
+func (s *Server) ObserveFormatRefusals(observe func(RefusedCall)) { s.onFormatRefusal = observe }
+
+// DecodeRefusedRequest returns nil unless call has a valid request of this method.
+func (m Method[Request, Response]) DecodeRefusedRequest(call RefusedCall) *Request {
+	request := new(Request)
+	if call.request == nil || string(call.request.Method) != m.Name ||
+		stream.DecodeMessage(call.request.Message, request) != nil {
+		return nil
+	}
+	return request
+}
+
 // GetLastOutdatedCall returns the zero value if there was no such call.
 func (s *Server) GetLastOutdatedCall() OutdatedCall {
 	if call := s.lastOutdatedCall.Load(); call != nil {
@@ -51,17 +74,22 @@ func (s *Server) GetLastOutdatedCall() OutdatedCall {
 
 // checkPeerFormat records a call from an outdated process, and refuses it if RequireFormat or
 // RestrictOutdatedCalls says so.
-func (c *serverConnection) checkPeerFormat(method []byte) error {
+func (c *serverConnection) checkPeerFormat(frame *stream.IncomingFrame) error {
 	if c.peer.format == model.NewestFormat {
 		return nil
 	}
 	c.server.lastOutdatedCall.Store(&OutdatedCall{Time: time.Now(), Peer: c.transport.RemoteAddr()})
 	if required := c.server.getRequiredFormat(); c.peer.format < required {
+		refused := RefusedCall{Peer: c.transport.RemoteAddr(), Format: c.peer.format}
+		if !c.peer.isReadOnly {
+			refused.request = new(*frame)
+		}
+		c.server.onFormatRefusal(refused)
 		return model.Errorf(model.CodeUnavailable,
 			"the cluster has format %d and this process implements format %d"+upgradeAdvice,
 			required, c.peer.format)
 	}
-	if check := c.server.outdatedCallChecks[string(method)]; check != nil {
+	if check := c.server.outdatedCallChecks[string(frame.Method)]; check != nil {
 		return check()
 	}
 	return nil

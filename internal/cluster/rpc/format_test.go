@@ -16,25 +16,31 @@ func TestOutdatedPeerIsRecordedAndRefusedOnceTheFormatIsRaised(t *testing.T) {
 		credentials := rpctest.NewCredentials(t)
 		var format atomic.Int64
 		format.Store(int64(oldFormat))
+		var refusedRequest atomic.Pointer[string]
 		server, address := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
 			registerEcho(server)
+			server.ObserveFormatRefusals(func(call rpc.RefusedCall) {
+				refusedRequest.Store(echoMethod.DecodeRefusedRequest(call))
+			})
 			server.RequireFormat(func() model.Format { return model.Format(format.Load()) })
 		})
 		current := rpctest.NewClient(t, credentials)
 		outdated := rpctest.NewClient(t, credentials.LimitToFormat(oldFormat))
 		callEcho := func(client *rpc.Client) error {
-			_, err := echoMethod.Call(t.Context(), client, address, new(""))
+			_, err := echoMethod.Call(t.Context(), client, address, new("text"))
 			return err
 		}
 		require.NoError(t, callEcho(current))
 		require.Zero(t, server.GetLastOutdatedCall())
 		require.NoError(t, callEcho(outdated))
 		require.NotZero(t, server.GetLastOutdatedCall())
+		require.Nil(t, refusedRequest.Load())
 
 		format.Store(int64(oldFormat + 1))
 		require.NoError(t, callEcho(current))
 		require.ErrorContains(t, callEcho(outdated), "upgrade photostore")
 		require.True(t, rpc.IsFormatRefusal(callEcho(outdated)))
+		require.Equal(t, new("text"), refusedRequest.Load())
 	}
 }
 

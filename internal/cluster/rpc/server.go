@@ -51,6 +51,7 @@ type Server struct {
 	getQueueTime      func() time.Duration
 	getRequiredFormat func() model.Format
 	onRefusal         func(method string, refusal error)
+	onFormatRefusal   func(RefusedCall)
 	lastOutdatedCall  atomic.Pointer[OutdatedCall]
 
 	outdatedCallChecks map[string]func() error
@@ -73,6 +74,7 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 		getQueueTime:      func() time.Duration { return 0 },
 		getRequiredFormat: func() model.Format { return model.OldestServedFormat },
 		onRefusal:         func(string, error) {},
+		onFormatRefusal:   func(RefusedCall) {},
 
 		allowsReadOnly:     map[string]bool{},
 		outdatedCallChecks: map[string]func() error{},

@@ -92,7 +92,7 @@ func (c *serverConnection) readFrames() error {
 func (c *serverConnection) dispatchRequest(frame stream.IncomingFrame) {
 	activeRequests := c.activeRequests.Add(1)
 	serve := c.server.handlers[string(frame.Method)]
-	refusal := c.checkPeerFormat(frame.Method)
+	refusal := c.checkPeerFormat(&frame)
 	switch {
 	case refusal != nil:
 	case serve == nil:

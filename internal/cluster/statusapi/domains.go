@@ -9,7 +9,7 @@ type DomainLoss struct {
 	Reason string `json:"reason"`
 }
 
-// RefusedNode is a running data node that the leader does not register.
+// RefusedNode is a running data node that the leader does not register, or any process that is refused for its release.
 type RefusedNode struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`

@@ -17,4 +17,16 @@ type MemberRelease struct {
 	Labels     ring.Labels  `cbor:"644,keyasint,omitzero"`
 	// MonitorAddress serves /metrics.
 	MonitorAddress string `cbor:"1150,keyasint,omitempty"`
+	// RefusedProcesses have called the member recently.
+	RefusedProcesses []RefusedProcess `cbor:"1400,keyasint,omitempty"`
+}
+
+// RefusedProcess implements only Format, which is below the cluster's, and calls from PeerHost.
+type RefusedProcess struct {
+	PeerHost string       `cbor:"1,keyasint"`
+	Format   model.Format `cbor:"2,keyasint"`
+	// The remaining fields are empty unless it is a data node or a gateway.
+	Name    string `cbor:"3,keyasint,omitempty"`
+	Address string `cbor:"4,keyasint,omitempty"`
+	Host    string `cbor:"5,keyasint,omitempty"`
 }

@@ -155,6 +155,11 @@ var conditionOrder = []string{
 func adviseOnDataNodes(status *statusapi.Status) (all []statusapi.Advice) {
 	diagnoses, names := map[string]nodeDiagnosis{}, map[string][]string{}
 	for _, node := range status.DataNodes {
+		if slices.ContainsFunc(status.RefusedNodes, func(refused statusapi.RefusedNode) bool {
+			return refused.Name == node.Name && refused.Address == node.Address
+		}) {
+			continue // adviseOnRefusals has the cause.
+		}
 		diagnosis := diagnoseDataNode(status, node)
 		if len(names[diagnosis.condition]) == 0 {
 			diagnoses[diagnosis.condition] = diagnosis

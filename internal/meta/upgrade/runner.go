@@ -54,8 +54,14 @@ func NewRunner(
 ) *Runner {
 	self.Release = model.Release
 	server.RequireFormat(func() model.Format { return index.GetState().Format })
+	var refusals refusalTable
+	server.ObserveFormatRefusals(func(call rpc.RefusedCall) {
+		refusals.recordRefusal(describeCaller(call), time.Now())
+	})
 	wire.MethodDescribeRelease.Handle(server, func(context.Context, *rpc.Empty) (*wire.MemberRelease, error) {
-		return &self, nil
+		described := self
+		described.RefusedProcesses = refusals.listProcesses(time.Now())
+		return &described, nil
 	})
 	return &Runner{index: index, server: server, listMembers: listMembers, logger: logger}
 }
