@@ -73,7 +73,7 @@ func (d *dataProcess) selectTailDirectory(onDisk logtail.Options) logtail.Option
 func (d *dataProcess) evacuateTail(heartbeatErr error) {
 	status := d.tail.GetStatus()
 	if d.evacuationOptions == nil || datanode.FindEvacuationCause(status) == nil ||
-		!datanode.PermitsEvacuation(status, heartbeatErr) {
+		!datanode.PermitsEvacuation(status, model.NewestFormat, heartbeatErr) {
 		return
 	}
 	if status.ID == 0 {

@@ -5,6 +5,16 @@ import "photostore/internal/cluster/model"
 // From model.Format5 on, the index keeps a log of the changes that destroy a version in a bucket that has or had
 // versioning. They are few, so it reaches back for most of an erasure interval.
 
+// Log selects a log. The values are stored, and zero names a log of model.Format5 that has never had a record.
+type Log uint8
+
+const (
+	// LogDestructions is the only log in use.
+	LogDestructions Log = 1
+	// LogCount is the number of logs whose state is stored.
+	LogCount Log = 2
+)
+
 // Horizon is the last log entry whose changes the log lacks. It is zero if the log has all that there ever were.
 type Horizon struct {
 	Index model.LogIndex `cbor:"1,keyasint,omitempty"`
@@ -14,6 +24,7 @@ type Horizon struct {
 
 // Query reads the changes of the log entries after After, in order.
 type Query struct {
+	Log   Log            `cbor:"1,keyasint,omitempty"`
 	After model.LogIndex `cbor:"2,keyasint,omitempty"`
 	// Bucket, unless zero, and Prefix select the keys.
 	Bucket model.BucketID `cbor:"3,keyasint,omitempty"`

@@ -1,9 +1,13 @@
 package indexcmd
 
-import "photostore/internal/cluster/model"
+import (
+	"photostore/internal/cluster/change"
+	"photostore/internal/cluster/model"
+)
 
-// TrimChanges drops the record of the log entry LastIndex from the change log, and all earlier ones. It needs
-// model.Format5.
+// TrimChanges drops the record of the log entry LastIndex from Log, and all earlier ones. It needs model.Format5.
 type TrimChanges struct {
-	LastIndex model.LogIndex `cbor:"930,keyasint,omitempty"`
+	_         struct{} `cbor:",toarray"`
+	Log       change.Log
+	LastIndex model.LogIndex
 }

@@ -141,7 +141,7 @@ type Command struct {
 	// ErrPolicyChanged unless that is still current. It needs model.Format6.
 	PolicyVersion uint64 `cbor:"970,keyasint,omitempty"`
 
-	// Attempt may accompany the command of a signed S3 request. It needs model.Format5.
+	// Attempt may accompany the command of a signed S3 request. It is ignored before model.Format5.
 	Attempt *Attempt `cbor:"600,keyasint,omitempty"`
 
 	// FirstDataKey may accompany an Initialize or an UpgradeFormat to model.Format4, which then adds it unless the
@@ -284,7 +284,7 @@ type UpdateObject struct {
 }
 
 // RewriteObject replaces the current null version by one with the same blobs and other attributes.
-// Only gateways before release 0.5.0 send it, for a copy of an object onto itself. While versioning is enabled, it
+// Gateways send it only before model.Format6, for a copy of an object onto itself. While versioning is enabled, it
 // fails with ErrVersioningChanged.
 type RewriteObject struct {
 	Target     ObjectKey        `cbor:"1,keyasint"`

@@ -28,7 +28,7 @@ type Maintenance struct {
 	// ExpireAttributes needs model.Format4.
 	ExpireAttributes *ExpireAttributes `cbor:"160,keyasint,omitempty"`
 	TrimChanges      *TrimChanges      `cbor:"580,keyasint,omitempty"`
-	// QueueBlobs puts blobs into the coding queue, or has their stripes rewritten. It needs model.Format5.
+	// QueueBlobs puts blobs into the coding queue, or has their stripes rewritten. It needs model.Format6.
 	QueueBlobs []model.BlobRef `cbor:"815,keyasint,omitempty"`
 	// TransitionVersion needs model.Format6.
 	TransitionVersion *TransitionVersion `cbor:"875,keyasint,omitempty"`

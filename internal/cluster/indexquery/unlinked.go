@@ -8,7 +8,7 @@ import "photostore/internal/cluster/model"
 type UnlinkedBlobsQuery struct {
 	// Cursor is empty, or the Next of the previous page.
 	Cursor []byte `cbor:"1,keyasint,omitempty"`
-	// PendingOnly skips the staged blobs and those of parts, unless the member has release 0.4.0 or an earlier one.
+	// PendingOnly skips the staged blobs and those of parts, unless the member has release 0.5.0 or an earlier one.
 	PendingOnly bool `cbor:"1211,keyasint,omitempty"`
 }
 

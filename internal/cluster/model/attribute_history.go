@@ -122,6 +122,16 @@ func (o *Object) ReplaceAttributes(attributes Attributes, removedAt int64) {
 	o.Attributes = attributes
 }
 
+// RecordRemovedHeaders counts a header of formerAttributes that o lacks as a removed sealed tag, because the blobs
+// hold it too. It was removed at removedAt or later. Only Format5 records that, and for every header.
+func (o *Object) RecordRemovedHeaders(formerAttributes Attributes, removedAt int64) {
+	isRemoved := func(header Pair) bool { return !slices.Contains(o.Attributes.Headers, header) }
+	if !o.History.HasRemovedSealedTag() && slices.ContainsFunc(formerAttributes.Headers, isRemoved) {
+		o.History = new(*cmp.Or(o.History, &AttributeHistory{}))
+		o.History.SealedTagRemovedAt = removedAt
+	}
+}
+
 // Includes reports whether a has every tag and every header of other. It ignores the directives for caches, which
 // say nothing about a person, so that a change of theirs needs no erasure.
 func (a Attributes) Includes(other Attributes) bool {

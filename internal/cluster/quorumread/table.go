@@ -17,7 +17,7 @@ const (
 	highSlotShift = 16
 )
 
-// Slot is the hash of an object key. Release 0.4.0 sends and reads only the part below lowSlotCount.
+// Slot is the hash of an object key. Up to release 0.5.0, it is only the part below lowSlotCount.
 type Slot uint32
 
 // ComputeSlot ignores the bucket, which commands name by ID and lookups by name.

@@ -39,7 +39,7 @@ type Change struct {
 	// FinishReplicaIncrease raises N to this count. It is skipped unless that is the target, and every partition has
 	// as many owners and verified copies.
 	FinishReplicaIncrease int `cbor:"812,keyasint,omitempty"`
-	// AddGroups needs format 5.
+	// AddGroups needs format 6.
 	AddGroups *AddGroups `cbor:"813,keyasint,omitempty"`
 }
 
@@ -144,7 +144,7 @@ func (m *Map) Apply(change *Change, environment Environment) (*Map, error) {
 		err = next.setReplicaCount(*change.SetReplicaCount)
 	case change.FinishReplicaIncrease != 0 && environment.Format >= model.Format5:
 		next.finishReplicaIncrease(change.FinishReplicaIncrease)
-	case change.AddGroups != nil && environment.Format >= model.Format5:
+	case change.AddGroups != nil && environment.Format >= model.Format6:
 		err = next.addGroups(change.AddGroups)
 	default:
 		err = model.Errorf(model.CodeInvalidArgument, "the map change has no field that this version knows")

@@ -79,9 +79,9 @@ func (b *mapBuilder) registerNode(registration Registration, isFull bool) {
 		node = &Node{Registration: Registration{Weight: registration.Weight}, ID: b.GetMaxNodeID() + 1}
 		node.WasRetiring = b.takeRetirement(registration.Disk)
 	} else if node.StartID == registration.StartID && node.State != NodeReplaced {
-		if node.LacksFormat5Fields(&registration, b.environment.Format) {
+		if node.LacksGatedFields(&registration, b.environment.Format) {
 			node = b.editNode(node)
-			b.setFormat5Fields(node, &registration)
+			b.setGatedFields(node, &registration)
 			node.Rack = registration.Rack
 		}
 		return
@@ -90,7 +90,7 @@ func (b *mapBuilder) registerNode(registration Registration, isFull bool) {
 		b.takeName(b.editNode(other), hasNewName)
 	}
 	node = b.editNode(node)
-	b.setFormat5Fields(node, &registration)
+	b.setGatedFields(node, &registration)
 	registration.Weight, registration.Zone, registration.HasFlash = node.Weight, node.Zone, node.HasFlash
 	node.Registration = registration
 	if isJoining {

@@ -48,7 +48,7 @@ type Registration struct {
 	Weight uint32 `cbor:"7,keyasint,omitempty"`
 	// Zone is never stored before format 5. If it is empty, the node keeps the zone that it has.
 	Zone string `cbor:"640,keyasint,omitempty"`
-	// HasFlash means that the node has a flash cache. It is never stored before format 5.
+	// HasFlash means that the node has a flash cache. Before format 6, it is stored only together with Zone.
 	HasFlash bool `cbor:"643,keyasint,omitempty"`
 }
 

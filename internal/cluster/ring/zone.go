@@ -31,11 +31,11 @@ func (m *Map) UsesZones() bool {
 // DelaysZones reports whether the node has no zone, and may hold vnodes now or after its return.
 func (n *Node) DelaysZones() bool { return n.Zone == "" && !n.NeedsZone && !n.IsRemoved() }
 
-// LacksFormat5Fields reports whether the record of a running process has yet to store the zone or the flash cache that
-// the process states, because it registered before format 5.
-func (n *Node) LacksFormat5Fields(registration *Registration, format model.Format) bool {
+// LacksGatedFields reports whether the record of a running process has yet to store the zone or the flash cache that
+// the process states, because it registered under an earlier format.
+func (n *Node) LacksGatedFields(registration *Registration, format model.Format) bool {
 	lacksZone := registration.Zone != "" && registration.Zone != n.Zone
-	return (lacksZone || registration.HasFlash != n.HasFlash) && format >= model.Format5
+	return (lacksZone && format >= model.Format5) || (registration.HasFlash != n.HasFlash && format >= model.Format6)
 }
 
 func (n *Node) getRackInEffect(usesZones bool) string {
@@ -45,13 +45,14 @@ func (n *Node) getRackInEffect(usesZones bool) string {
 	return n.Rack
 }
 
-// setFormat5Fields gives a node that editNode returned the flash cache and the zone of its registration. The caller
+// setGatedFields gives a node that editNode returned the flash cache and the zone of its registration. The caller
 // replaces Rack afterwards.
-func (b *mapBuilder) setFormat5Fields(node *Node, registration *Registration) {
-	if b.environment.Format < model.Format5 {
-		return
+func (b *mapBuilder) setGatedFields(node *Node, registration *Registration) {
+	hasZone := registration.Zone != "" && b.environment.Format >= model.Format5
+	if hasZone || b.environment.Format >= model.Format6 {
+		node.HasFlash = registration.HasFlash
 	}
-	if node.HasFlash = registration.HasFlash; registration.Zone == "" {
+	if !hasZone {
 		return
 	}
 	if node.Zone == "" && node.Incarnation > 0 {

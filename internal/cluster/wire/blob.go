@@ -124,7 +124,7 @@ type PutBlobResponse struct {
 	// NeedsWriteSlots asks for writes with a PutBlobRequest.CommitDelay. It needs model.Format5.
 	NeedsWriteSlots bool
 	// HasFullLog means that the next writes may wait for space in the upload log. It answers only a request with
-	// MayUseUploadLog.
+	// MayUseUploadLog, and needs model.Format6.
 	HasFullLog bool
 }
 

@@ -44,7 +44,7 @@ type HeartbeatRequest struct {
 type NodeReport struct {
 	// Release is model.Release. model.OldestServedRelease does not send it.
 	Release string `cbor:"560,keyasint,omitempty"`
-	// MonitorAddress serves /metrics. model.OldestServedRelease does not send it.
+	// MonitorAddress serves /metrics. No release before 0.6.0 sends it.
 	MonitorAddress string `cbor:"1150,keyasint,omitempty"`
 	// BlobCount and BlobBytes cover the stored blobs that are not deleted.
 	BlobCount     int64 `cbor:"1,keyasint,omitempty"`

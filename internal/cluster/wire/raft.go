@@ -244,7 +244,7 @@ type Checkpoint struct {
 type CheckpointFile struct {
 	Name string `cbor:"1,keyasint" json:"name"`
 	Size int64  `cbor:"2,keyasint" json:"size"`
-	// TableModifiedAt is in nanoseconds since the Unix epoch. It is zero for a file that is no table, and in 0.4.0.
+	// TableModifiedAt is in nanoseconds since the Unix epoch. It is zero for a file that is no table, and up to 0.5.0.
 	TableModifiedAt int64 `cbor:"1120,keyasint,omitempty" json:"-"`
 }
 

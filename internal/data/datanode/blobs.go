@@ -31,7 +31,8 @@ func (n *node) handlePut(
 		if err == nil {
 			response = &wire.PutBlobResponse{
 				Ack: n.membership.GetAck(), NeedsWriteSlots: n.needsWriteSlots(),
-				HasFullLog: request.MayUseUploadLog && n.store.IsUploadLogNearlyFull(),
+				HasFullLog: request.MayUseUploadLog && n.store.IsUploadLogNearlyFull() &&
+					n.meta.GetState().Format >= model.Format6,
 			}
 		}
 		responder.Respond(response, nil, err)

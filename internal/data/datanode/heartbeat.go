@@ -54,7 +54,7 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 			return 0
 		}
 		n.heartbeatError.Store(&err)
-		n.tail.observeHeartbeat(err)
+		n.tail.observeHeartbeat(n.meta.GetState().Format, err)
 		if (err == nil && !reply.IsWithheld) || (err != nil && !strings.Contains(err.Error(), wire.WriteQuorumReason)) {
 			lastServedAt = time.Now()
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"photostore/internal/base/wait"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/logtail"
 )
@@ -28,16 +29,22 @@ func FindEvacuationCause(status logtail.Status) error {
 //
 // A leader whose term is confirmed has every entry, and needs no former tail file. One that waits for a cold start has
 // the entries too, as far as anyone can tell, but needs the file's ID.
-func PermitsEvacuation(status logtail.Status, heartbeatErr error) bool {
-	return heartbeatErr == nil || strings.Contains(heartbeatErr.Error(), wire.WriteQuorumReason) ||
-		(status.ID != 0 && strings.Contains(heartbeatErr.Error(), wire.RollbackCheckReason))
+//
+// It needs model.Format6, because release 0.5.0 would answer from the SSD's outdated file. A node may not know the
+// format during a cold start, whose leader therefore gives its reason only from that format on.
+func PermitsEvacuation(status logtail.Status, format model.Format, heartbeatErr error) bool {
+	if heartbeatErr == nil || strings.Contains(heartbeatErr.Error(), wire.WriteQuorumReason) {
+		return format >= model.Format6
+	}
+	return status.ID != 0 && (format == 0 || format >= model.Format6) &&
+		strings.Contains(heartbeatErr.Error(), wire.RollbackCheckReason)
 }
 
 // observeHeartbeat does not wait for a disk.
-func (s *tailServer) observeHeartbeat(err error) {
+func (s *tailServer) observeHeartbeat(format model.Format, err error) {
 	file := s.file.Load()
 	if status := file.GetStatus(); file.isInLogDirectory && FindEvacuationCause(status) != nil &&
-		PermitsEvacuation(status, err) {
+		PermitsEvacuation(status, format, err) {
 		select {
 		case s.evacuationRequests <- struct{}{}:
 		default:

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
@@ -34,12 +35,13 @@ type ssdHost struct {
 	files vfs.FS
 	// injectError, unless nil, sees each request to the SSD.
 	injectError atomic.Pointer[func(errorfs.Op) error]
+	format      model.Format
 	tail        *tailServer
 	stop        func()
 }
 
 func startSSDHost(t *testing.T) *ssdHost {
-	h := &ssdHost{T: t, stop: func() {}}
+	h := &ssdHost{T: t, format: model.NewestFormat, stop: func() {}}
 	h.files = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if inject := h.injectError.Load(); inject != nil && strings.HasPrefix(operation.Path, "/ssd") {
 			return (*inject)(operation)
@@ -80,10 +82,24 @@ func (h *ssdHost) seal(epoch recoverylog.Epoch) error {
 
 // sendHeartbeat waits for the effect of a heartbeat that ends with err.
 func (h *ssdHost) sendHeartbeat(err error) (report wire.NodeReport) {
-	h.tail.observeHeartbeat(err)
+	h.tail.observeHeartbeat(h.format, err)
 	time.Sleep(2 * sampleInterval)
 	h.tail.addReport(&report)
 	return report
+}
+
+func TestTailStaysOnAFailedSSDWhileRelease050CanReturn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := startSSDHost(t)
+		h.format = model.Format5
+		h.failSSD()
+		time.Sleep(hungDuration + sampleInterval)
+		for _, err := range []error{nil, errNoWriteQuorum, errColdStart} {
+			require.True(t, h.sendHeartbeat(err).Tail.HasLogDirectory, err)
+		}
+		h.format = model.Format6
+		require.False(t, h.sendHeartbeat(nil).Tail.HasLogDirectory)
+	})
 }
 
 func TestTailLeavesAFailedOrHungSSDAndReturnsAtTheNextStart(t *testing.T) {

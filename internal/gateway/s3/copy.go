@@ -218,6 +218,13 @@ func (h *Handler) storeCopy(
 			return object, err
 		}
 	}
+	if replacesSource && hasAlgorithm && !needsSealing && state.Format == model.Format5 &&
+		!needsNewBlobs(source.object, put.Attributes) {
+		object, err := h.rewriteObject(r, put, source.object)
+		if err == nil || err.Error() != indexcmd.ErrVersioningChanged.Message {
+			return object, err
+		}
+	}
 	if err := h.checkQuota(r, source.object.Size); err != nil {
 		return nil, err
 	}
@@ -237,6 +244,26 @@ func (h *Handler) storeCopy(
 		put.Payload.KnownMD5 = &source.object.MD5
 	}
 	return h.objects.Put(r.Context(), put)
+}
+
+// needsNewBlobs reports whether a copy onto source in model.Format5 writes its bytes again, which erases the attributes
+// of the upload from the disks. The bytes of several blobs could outlast the client's timeout, so they are written
+// only by a copy that changes nothing else.
+func needsNewBlobs(source *model.Object, attributes model.Attributes) bool {
+	return source.Size <= model.MaxContentSize || (source.History.HasRemovedSealedTag() &&
+		slices.Equal(attributes.Headers, source.Attributes.Headers) &&
+		slices.Equal(attributes.Tags, source.Attributes.Tags))
+}
+
+// rewriteObject replaces the attributes of source, which is the current null version, and keeps its blobs.
+func (h *Handler) rewriteObject(r *request, put objects.PutRequest, source *model.Object) (*model.Object, error) {
+	rewrite := &indexcmd.RewriteObject{
+		Target: r.getTarget(), Attributes: put.Attributes, Condition: put.Condition, Source: put.Source,
+	}
+	result, err := h.index.CommitFor(r.Context(), put.Requester, indexcmd.Command{RewriteObject: rewrite})
+	object := *source
+	object.Attributes, object.Version, object.ModifiedAt = put.Attributes, result.Version, result.ModifiedAt
+	return &object, err
 }
 
 // rehashSource reads source, and returns its manifest with the digests that one PUT of its bytes would have.

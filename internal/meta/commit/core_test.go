@@ -111,8 +111,14 @@ func TestLateLogWithholdsAHeartbeatReplyInsteadOfRefusingIt(t *testing.T) {
 	}
 	leader.appendEntry("", nil)
 	reply, outcome := &wire.HeartbeatReply{Interval: time.Second, MaxNodeID: 1}, errors.New("no answer")
+	reply.State.Format = model.Format6
 	leader.core.FinishHeartbeat(&wire.HeartbeatRequest{AssignmentEpoch: 1}, reply, func(err error) { outcome = err })
+	format5Reply, format5Outcome := &wire.HeartbeatReply{}, error(nil)
+	format5Reply.State.Format = model.Format5
+	leader.core.FinishHeartbeat(&wire.HeartbeatRequest{AssignmentEpoch: 1}, format5Reply,
+		func(err error) { format5Outcome = err })
 	w.run(2*placementTimeout, g)
+	require.Error(t, format5Outcome, "release 0.5.0 expects no bare state once it has an assignment")
 	require.NoError(t, outcome)
 	require.Equal(t, &wire.HeartbeatReply{State: reply.State, Interval: time.Second, IsWithheld: true}, reply)
 }

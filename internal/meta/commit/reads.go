@@ -111,7 +111,9 @@ func (c *Core) FinishHeartbeat(request *wire.HeartbeatRequest, reply *wire.Heart
 	_, appliedIndex := c.config.Index.GetLogNodes()
 	lastChange := min(max(changes.GetControlChange(), changes.GetConfigChange()), appliedIndex)
 	c.AwaitStored(lastChange, placementTimeout, func(err error) {
-		if err != nil && (request.AssignmentEpoch == 0 || c.published.Load().problem == nil) {
+		// A node of release 0.5.0 would take the bare state for a whole reply.
+		isLogLate := c.published.Load().problem == nil && reply.State.Format >= model.Format6
+		if err != nil && (request.AssignmentEpoch == 0 || isLogLate) {
 			state := c.DescribeState(reply.State)
 			*reply = wire.HeartbeatReply{State: state, Interval: reply.Interval, IsWithheld: true}
 			c.AwaitStored(0, placementTimeout, done)

@@ -42,7 +42,7 @@ func (d *failureDetector) admitProcess(view View, request *wire.HeartbeatRequest
 	node := d.nodesByDisk[registration.Disk]
 	if node != nil && node.StartID == registration.StartID && node.State != ring.NodeReplaced {
 		delete(d.refusals, getProcessID(registration))
-		if node.LacksFormat5Fields(&registration, view.State.Format) {
+		if node.LacksGatedFields(&registration, view.State.Format) {
 			registration.Name = node.Name
 			d.queueRegistration(request, registration)
 		}

@@ -110,7 +110,7 @@ func TestZonesOfRunningNodesTakeEffectWithFormat5(t *testing.T) {
 	require.EqualValues(t, 2, f.getStatus().DataNodes[0].Incarnation)
 }
 
-func TestFlashOfNodesWithoutAZoneIsStoredWithFormat5(t *testing.T) {
+func TestFlashOfNodesWithoutAZoneIsStoredWithFormat6(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 3))
 	f.view.State.Format = model.Format4
@@ -124,6 +124,9 @@ func TestFlashOfNodesWithoutAZoneIsStoredWithFormat5(t *testing.T) {
 	restart(true)
 	require.False(t, getRecord().HasFlash)
 	f.view.State.Format = model.Format5
+	f.runFor(time.Second)
+	require.False(t, getRecord().HasFlash)
+	f.view.State.Format = model.Format6
 	f.runFor(time.Second)
 	require.True(t, getRecord().HasFlash)
 	require.EqualValues(t, 2, getRecord().Incarnation)

@@ -12,6 +12,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/ring"
 )
 
 // versionWorkload draws every command that changes a version, for a few keys of one bucket.
@@ -120,7 +121,55 @@ func runVersionWorkload(f *fixture, bucket model.BucketID, afterBatch func(index
 	}
 }
 
-// The digests were computed by release 0.4.0. They cover every result, and the rows after every tenth batch.
+// runFormat5Workload covers what release 0.5.0 applies otherwise than both its predecessor and its successor.
+func runFormat5Workload(f *fixture, afterBatch func(indexcmd.BatchResult)) {
+	commit := func(command indexcmd.Command) { afterBatch(f.applyBatch(f.buildBatch(command))) }
+	f.planner.SetErasureInterval(time.Minute)
+	commit(indexcmd.Command{UpgradeFormat: model.Format5})
+	for number, zone := range []string{"", "zone-a"} {
+		name := fmt.Sprint("data-", number+2)
+		commit(indexcmd.Command{MapChange: &ring.Change{Register: []ring.Registration{{
+			Disk: model.DiskID(number + 2), StartID: 1, Name: name, Address: name + ":1", Weight: 1,
+			Zone: zone, HasFlash: true,
+		}}}})
+	}
+	bucket := f.createBucket(model.Bucket{Name: "documents", Versioning: model.VersioningSuspended})
+	for _, kind := range []model.DocumentKind{model.DocumentPolicy, model.DocumentPublicAccessBlock} {
+		commit(indexcmd.Command{
+			UpdateBucket: &indexcmd.UpdateBucket{Bucket: bucket, DocumentKind: kind, Document: []byte("{}")},
+		})
+	}
+	commit(indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{Bucket: bucket, Upload: model.Upload{Key: "open"}}})
+	drawAttributes := func() model.Attributes {
+		name := []string{"cache-control", "content-type", "x-amz-meta-owner"}[f.random.IntN(3)]
+		return model.Attributes{Headers: []model.Pair{{Name: name, Value: fmt.Sprint(f.random.IntN(2))}}}
+	}
+	for range 200 {
+		put := f.buildPut(bucket, "photo")
+		put.PutObject.Object.Attributes = drawAttributes()
+		commit(put)
+		commit(indexcmd.Command{RewriteObject: &indexcmd.RewriteObject{
+			Target: indexcmd.ObjectKey{Bucket: bucket, Key: "photo"}, Attributes: drawAttributes(),
+		}})
+		f.advanceTime(time.Second, time.Second)
+	}
+	runVersionWorkload(f, f.createBucket(model.Bucket{Name: "photos"}), afterBatch)
+}
+
+// The digest was computed by release 0.5.0. It covers every proposal, every result and the rows after every batch.
+func TestLogOfFormat5GivesTheRowsAndResultsOfItsRelease(t *testing.T) {
+	t.Parallel()
+	f, digest := newFixtureWithFormat(t, 1, model.Format4), sha256.New()
+	runFormat5Workload(f, func(indexcmd.BatchResult) { _, _ = fmt.Fprint(digest, computeTestChecksum(t, f.Index)) })
+	for index, proposal := range f.log {
+		digest.Write(proposal.Data)
+		digest.Write(f.results[index])
+	}
+	require.Equal(t, "5446b09376619df5", fmt.Sprintf("%x", digest.Sum(nil)[:8]))
+}
+
+// The digests were computed by release 0.4.0, and that of format 5 by 0.5.0.
+// They cover every result, and the rows after every tenth batch.
 func TestLogsOfEarlierFormatsGiveTheRowsAndResultsOfTheirReleases(t *testing.T) {
 	t.Parallel()
 	for format, expected := range map[model.Format]string{
@@ -128,6 +177,7 @@ func TestLogsOfEarlierFormatsGiveTheRowsAndResultsOfTheirReleases(t *testing.T) 
 		model.Format2: "8899bc2430affc73",
 		model.Format3: "5493187cc7ebcb28",
 		model.Format4: "95624174009dff0c",
+		model.Format5: "91927672ff91d3d6",
 	} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			t.Parallel()

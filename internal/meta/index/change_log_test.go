@@ -29,7 +29,7 @@ func TestEveryDestroyedVersionOfAVersionedBucketIsRecorded(t *testing.T) {
 	var after model.LogIndex
 	var previous []indexquery.ListedObject
 	runVersionWorkload(f, bucket, func(result indexcmd.BatchResult) {
-		changes, _ := f.readChanges(change.Query{After: after})
+		changes, _ := f.readChanges(change.Query{Log: change.LogDestructions, After: after})
 		isDestroyed, isListed := map[model.VersionID]bool{}, map[model.VersionID]bool{}
 		for _, recorded := range changes {
 			require.Equal(t, result.Index, recorded.LogIndex)
@@ -59,7 +59,7 @@ func TestChangeLogIsDroppedWithinAnErasureInterval(t *testing.T) {
 		f.advanceTime(time.Second, time.Second)
 	}
 	const maxAge = 45 * time.Second
-	changes, horizon := f.readChanges(change.Query{})
+	changes, horizon := f.readChanges(change.Query{Log: change.LogDestructions})
 	require.InDelta(t, maxAge.Seconds()*15/16, len(changes), maxAge.Seconds()/16+1)
 	require.Equal(t, changes[0].Time-1000, horizon.Time)
 	oldest := f.query(indexquery.Query{OldestCompletion: true}).OldestChange
@@ -79,8 +79,8 @@ func TestPagesOfChangesSelectABucketAndAPrefix(t *testing.T) {
 	for range 2 {
 		f.commitMany(keyCount, func(i int) indexcmd.Command { return f.buildPut(buckets[i%2], formatKey(i)) })
 	}
-	require.True(t, f.query(indexquery.Query{Changes: &change.Query{}}).Changes.IsTruncated)
-	changes, _ := f.readChanges(change.Query{Bucket: buckets[1], Prefix: "key-002"})
+	require.True(t, f.query(indexquery.Query{Changes: &change.Query{Log: change.LogDestructions}}).Changes.IsTruncated)
+	changes, _ := f.readChanges(change.Query{Log: change.LogDestructions, Bucket: buckets[1], Prefix: "key-002"})
 	require.Len(t, changes, 5000)
 	for position, recorded := range changes {
 		require.Equal(t, formatKey(20_001+2*position), recorded.Key)

@@ -102,7 +102,7 @@ func (x *Index) writeBulkFile(path string, start, end int, encodeRow func(int) (
 	options.EnsureDefaults()
 	writerOptions := options.MakeWriterOptions(len(options.Levels)-1, x.database.TableFormat())
 	if !x.isPacking.Load() {
-		// The tables are then those that release 0.4.0 writes, for a comparison with it.
+		// The tables are then those that release 0.5.0 writes, for a comparison with it.
 		const formerBlockBytes = 4 << 10
 		writerOptions.BlockSize, writerOptions.Compression = formerBlockBytes, block.MinLZCompression
 		writerOptions.IndexBlockSize, writerOptions.FilterPolicy = formerBlockBytes, nil

@@ -8,8 +8,8 @@ import (
 	"photostore/internal/meta/index/rows"
 )
 
-// removeStoredKeyFilter deletes the filter of all keys that releases 0.2.0 to 0.4.0 store. It precedes the first
-// transaction, which would outdate the filter: release 0.4.0 would load it from a checkpoint of this database, and
+// removeStoredKeyFilter deletes the filter of all keys that releases 0.2.0 to 0.5.0 store. It precedes the first
+// transaction, which would outdate the filter: release 0.5.0 would load it from a checkpoint of this database, and
 // report the newer keys as absent. Without the rows, that release builds a new filter.
 func removeStoredKeyFilter(database *pebble.DB) error {
 	reader, batch := newRowReader(database), database.NewBatch()

@@ -12,7 +12,7 @@ import (
 
 // A gap is a range of keys that has tombstones and no live row. A member covers a large one with a range deletion.
 // That changes no row, so it needs no command. Pebble then seeks past the gap in every older level, and removes the
-// tables inside it without reading them. Release 0.4.0 ignores range deletions in its table reads, so this needs
+// tables inside it without reading them. Release 0.5.0 ignores range deletions in its table reads, so this needs
 // model.Format6.
 //
 //  1. Under the storage lock, a goroutine starts a watch around a deleted key.

@@ -27,7 +27,7 @@ func hasVersions(source rows.Table) bool {
 	return source == rows.TableCurrent || source == rows.TableHistory
 }
 
-// packedKeyRange has the tables with object keys. No table file crosses its bounds. Release 0.4.0 can therefore read
+// packedKeyRange has the tables with object keys. No table file crosses its bounds. Release 0.5.0 can therefore read
 // the header and the chain of batches, and refuses a packed index for its format.
 var packedKeyRange = pebble.KeyRange{
 	Start: rows.TableNullVersion.EncodePrefix(), End: rows.ComputePrefixEnd(rows.TableHistory.EncodePrefix()),

@@ -42,7 +42,7 @@ func (f *fixture) putPhotos(bucket model.BucketID, count int) map[string][]model
 	return headersByKey
 }
 
-// readRawCheckpoint opens a checkpoint with Pebble's default key schema, as release 0.4.0 does.
+// readRawCheckpoint opens a checkpoint with Pebble's default key schema, as release 0.5.0 does.
 func (f *fixture) readRawCheckpoint(read func(*pebble.DB)) {
 	_, err := f.Checkpoint("/raw")
 	require.NoError(f, err)
@@ -84,7 +84,7 @@ func TestRowsArePackedOnlyFromFormat6AndEarlierOnesStayReadable(t *testing.T) {
 	}
 	f.readRawCheckpoint(func(database *pebble.DB) {
 		position, err := readPosition(newRowReader(database))
-		require.NoError(t, err, "the header must stay readable, so that release 0.4.0 refuses the format")
+		require.NoError(t, err, "the header must stay readable, so that release 0.5.0 refuses the format")
 		require.Equal(t, f.GetPosition(), position)
 	})
 }

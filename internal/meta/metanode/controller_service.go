@@ -61,7 +61,8 @@ func (n *node) handleHeartbeat(ctx context.Context, request *wire.HeartbeatReque
 		return nil, err
 	}
 	runner := n.controller.Load()
-	if tail := request.Report.Tail; runner == nil && tail != nil && tail.Error != "" {
+	hasFailedTail := request.Report.Tail != nil && request.Report.Tail.Error != ""
+	if runner == nil && hasFailedTail && n.index.GetState().Format >= model.Format6 {
 		return nil, n.explainMissingController(ctx) // The node evacuates its file for a cold start that waits.
 	} else if runner == nil {
 		return nil, errNotLeader
@@ -129,6 +130,7 @@ func (n *node) assembleStatus(runner *controller.Runner) *statusapi.Status {
 	status.Mirrors = controller.DescribeMirrors(n.readClusterTime(), n.index.ListMirrors())
 	status.Clock = n.describeClock()
 	status.IsRecoverable, status.HasRecoveryGap = n.keeper.Load().Assess(runner.SelectIntactLogNodes())
+	status.RefusedNodes = append(status.RefusedNodes, n.upgrades.ListRefusedNodes()...)
 	controller.Summarize(status)
 	status.Advice = append(status.Advice, adviseOnSlowMembers(status.MetaNodes)...)
 	status.Advice = append(status.Advice, n.adviseOnStaleCopies()...)

@@ -116,6 +116,9 @@ func listNodeBlockers(observed Observation) []statusapi.UpgradeBlocker {
 // listLogBlockers keeps the format while fewer than N data nodes could be log nodes. Every change would depend on those
 // few, and without one a full cluster would refuse the deletes that make room (I9).
 func listLogBlockers(observed Observation) (blockers []statusapi.UpgradeBlocker) {
+	if observed.Format >= model.Format5 {
+		return nil // The recovery log exists already.
+	}
 	workingCount := 0
 	for _, node := range observed.DataNodes {
 		switch {

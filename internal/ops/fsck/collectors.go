@@ -58,7 +58,7 @@ func (m *collectorMonitor) isAnyCatchingUp(ctx context.Context, suspects suspect
 	defer cancel()
 	for id, node := range nodes {
 		progress, err := wire.MethodGetCollectionProgress.Call(ctx, m.transport, node.Address, &rpc.Empty{})
-		if err != nil { // Release 0.4.0 lacks the method, and the check of the copies reports an unreachable node.
+		if err != nil { // Release 0.5.0 lacks the method, and the check of the copies reports an unreachable node.
 			continue
 		}
 		previous, isKnown := m.collectors[id]

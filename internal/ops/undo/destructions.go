@@ -26,7 +26,7 @@ func newDestructionReader(
 ) *destructionReader {
 	return &destructionReader{
 		index: index, prefix: prefix, versionsByKey: map[string][]change.Version{},
-		query: change.Query{Bucket: bucket.ID, Prefix: keyPrefix},
+		query: change.Query{Log: change.LogDestructions, Bucket: bucket.ID, Prefix: keyPrefix},
 		// The destructions of a bucket without versioning are not recorded.
 		isComplete: bucket.VersionedAt <= prefix.Time,
 	}

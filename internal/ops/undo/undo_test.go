@@ -119,11 +119,11 @@ func (x *testIndex) setClockBack(lead time.Duration) {
 }
 
 func (x *testIndex) dropDestructions() {
-	query := indexquery.Query{Changes: &change.Query{}}
+	query := indexquery.Query{Changes: &change.Query{Log: change.LogDestructions}}
 	result, _, err := indexread.RunQuery(x.Context(), x, query)
 	require.NoError(x, err)
 	if changes := result.Changes.Changes; len(changes) > 0 {
-		trim := &indexcmd.TrimChanges{LastIndex: changes[len(changes)-1].LogIndex}
+		trim := &indexcmd.TrimChanges{Log: change.LogDestructions, LastIndex: changes[len(changes)-1].LogIndex}
 		x.commit(indexcmd.Command{Maintenance: &indexcmd.Maintenance{TrimChanges: trim}})
 	}
 }

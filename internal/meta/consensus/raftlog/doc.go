@@ -10,7 +10,7 @@
 //   - `raft/checkpoints/`: Checkpoints that other processes are downloading. Deleted at each start.
 //   - `raft/verification/`: The checkpoint that the member is verifying. Deleted at each start.
 //   - `raft/staged/`, `raft/staged.id`: The snapshot that this member is downloading, and a CBOR record of its source's
-//     address and its `wire.Checkpoint`. Release 0.4.0 stored only the ID, and its transfer starts over.
+//     address and its `wire.Checkpoint`. Release 0.5.0 stored only the ID, and its transfer starts over.
 //
 // The keys in `raft/log/`:
 //

@@ -41,26 +41,30 @@ func (t *Transaction) storeChangeLog() {
 	if len(t.encodedChanges) == 0 {
 		return
 	}
-	row := rows.ChangeRow{Time: t.batch.time, Uptime: t.Uptime, Offset: t.ChangeLog.WrittenBytes}
+	state := &t.ChangeLogs[change.LogDestructions]
+	row := rows.ChangeRow{Time: t.batch.time, Uptime: t.Uptime, Offset: state.WrittenBytes}
 	t.setRow(rows.TableDestructionLog.EncodeNumber(uint64(t.batch.index)), row.Encode(t.encodedChanges))
-	t.ChangeLog.WrittenBytes += uint64(len(t.encodedChanges))
+	state.WrittenBytes += uint64(len(t.encodedChanges))
 	t.encodedChanges = t.encodedChanges[:0]
 }
 
 func (t *Transaction) trimChanges(command *indexcmd.TrimChanges) {
-	if command.LastIndex <= t.ChangeLog.Horizon.Index {
+	state := &t.ChangeLogs[change.LogDestructions]
+	if command.Log != change.LogDestructions || command.LastIndex <= state.Horizon.Index {
 		return
 	}
 	if last := t.FindChangeRow(command.LastIndex - 1); last != nil && last.Index == command.LastIndex {
 		const table = rows.TableDestructionLog
 		t.writer.DeleteRange(table.EncodePrefix(), table.EncodeNumber(uint64(last.Index)+1))
-		t.ChangeLog.Horizon = change.Horizon{Index: last.Index, Time: last.Time}
+		state.Horizon = change.Horizon{Index: last.Index, Time: last.Time}
 	}
 }
 
 // startChangeLog follows startClusterTime in an index that has had an earlier format.
 func (t *Transaction) startChangeLog() {
-	t.ChangeLog.Horizon = change.Horizon{Index: t.batch.index, Time: t.Time}
+	for log := range t.ChangeLogs {
+		t.ChangeLogs[log].Horizon = change.Horizon{Index: t.batch.index, Time: t.Time}
+	}
 	deletedAt := t.ReadLastRemovedDeleteTime()
 	for id, bucket := range t.BucketsByID {
 		if bucket.Versioning != model.VersioningOff {

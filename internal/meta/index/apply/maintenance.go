@@ -41,7 +41,7 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 		t.expireAttributes(command.ExpireAttributes)
 	case command.TrimChanges != nil && t.Format >= model.Format5:
 		t.trimChanges(command.TrimChanges)
-	case len(command.QueueBlobs) > 0 && t.Format >= model.Format5:
+	case len(command.QueueBlobs) > 0 && t.Format >= model.Format6:
 		return t.queueBlobs(command.QueueBlobs)
 	case command.TransitionVersion != nil && t.Format >= model.Format6:
 		t.transitionVersion(command.TransitionVersion)

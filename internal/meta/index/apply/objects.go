@@ -242,6 +242,9 @@ func (t *Transaction) rewriteObject(command *indexcmd.RewriteObject) (result ind
 	object := key.current.Object
 	object.Origin = model.VersionOrigin{}
 	t.replaceAttributes(&object, command.Attributes, key.current)
+	if t.Format == model.Format5 {
+		object.RecordRemovedHeaders(key.current.Attributes, key.current.GetWriteTime())
+	}
 	rewrite := mutation{key: key, kind: change.KindRewrite, condition: command.Condition, added: &object}
 	return t.changeVersion(&rewrite, func() error {
 		if key.bucket.Versioning == model.VersioningEnabled || !key.current.IsNullVersion {

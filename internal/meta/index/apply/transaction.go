@@ -299,7 +299,7 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		err = t.setLogNodes(command.SetLogNodes)
 	case command.AbandonLogNodes != nil && t.Format >= model.Format5:
 		t.abandonLogNodes(command.AbandonLogNodes)
-	case command.AddStripe != nil && t.Format >= model.Format5:
+	case command.AddStripe != nil && t.Format >= model.Format6:
 		err = t.addStripe(command.AddStripe)
 	case command.RecordInventory != nil && t.Format >= model.Format6:
 		t.recordInventory(command.RecordInventory)

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"time"
 
+	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/meta/index/query"
 	"photostore/internal/meta/index/rows"
@@ -27,7 +28,7 @@ func (p *Planner) planChangeLog(v *query.View) (steps []*indexcmd.Maintenance) {
 
 // planTrim returns nil if the log is within maxAge and maxBytes.
 func planTrim(v *query.View, maxAge time.Duration, maxBytes uint64) *indexcmd.TrimChanges {
-	state := v.ChangeLog
+	state := v.ChangeLogs[change.LogDestructions]
 	exceedsLimits := func(row *rows.ChangeRow) bool {
 		return row != nil && (v.Uptime-row.Uptime > maxAge || state.WrittenBytes-row.Offset > maxBytes)
 	}
@@ -46,5 +47,5 @@ func planTrim(v *query.View, maxAge time.Duration, maxBytes uint64) *indexcmd.Tr
 			end = middle
 		}
 	}
-	return &indexcmd.TrimChanges{LastIndex: lastDropped}
+	return &indexcmd.TrimChanges{Log: change.LogDestructions, LastIndex: lastDropped}
 }

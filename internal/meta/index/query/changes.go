@@ -13,10 +13,10 @@ import (
 const changeBytesPerPage = 256 << 10
 
 func (v *View) readChanges(query *change.Query) (*change.Page, error) {
-	if v.Format < model.Format5 {
-		return nil, model.Errorf(model.CodeInvalidRequest, "format %d has no change log", v.Format)
+	if query.Log != change.LogDestructions || v.Format < model.Format5 {
+		return nil, model.Errorf(model.CodeInvalidRequest, "format %d has no change log %d", v.Format, query.Log)
 	}
-	page := &change.Page{End: v.Position.Index, Horizon: v.ChangeLog.Horizon}
+	page := &change.Page{End: v.Position.Index, Horizon: v.ChangeLogs[query.Log].Horizon}
 	byteCount := 0
 	for key, value := range v.ScanChanges(max(query.After, page.Horizon.Index)) {
 		for _, recorded := range v.DecodeChanges(key, value) {
@@ -38,7 +38,7 @@ func (v *View) findOldestChange() (oldest int64) {
 		time = v.LimitByClockResets(index, time)
 		oldest = min(cmp.Or(oldest, time), time)
 	}
-	if row := v.FindChangeRow(v.ChangeLog.Horizon.Index); row != nil {
+	if row := v.FindChangeRow(v.ChangeLogs[change.LogDestructions].Horizon.Index); row != nil {
 		observe(row.Index, row.Time)
 	}
 	for _, queue := range v.EventQueues {

@@ -39,7 +39,7 @@
 //     minutes (I6).
 //   - `j` retry (format 5). Key: uptime / 30 min, 64-bit hash of an SDK call and its target. Value: highest attempt
 //     number and its signed second; kept as long.
-//   - `U` usage (format 2). Key: bucket. Value: CBOR record: counts and bytes of its versions, and from format 5 of
+//   - `U` usage (format 2). Key: bucket. Value: CBOR record: counts and bytes of its versions, and from format 6 of
 //     its unfinished multipart uploads. Absent if all are zero.
 //   - `o` current version (format 1). Key: bucket, key. Value: log index of the write, manifest.
 //   - `v` older version or delete marker (format 1). Key: bucket, escaped key, complement of the version. Value: the
@@ -52,9 +52,9 @@
 //   - `M` bucket loss (format 5). Key: bucket. Value: the same time for all keys of the bucket, or that of its last
 //     delete before versioning.
 //   - `A` destroyed versions (format 5). Key: log index. Value: the entry's changes.
-//   - `E` event destinations (format 5). Key: none. Value: CBOR list of `model.Destination`. The header has the
+//   - `E` event destinations (format 6). Key: none. Value: CBOR list of `model.Destination`. The header has the
 //     `change.Queue` of each.
-//   - `a` events (format 5). Key: queue ID, sequence after the row's last event. Value: CBOR `rows.EventRow`: the
+//   - `a` events (format 6). Key: queue ID, sequence after the row's last event. Value: CBOR `rows.EventRow`: the
 //     events of one log entry.
 //   - `h` hidden date (format 4). Key: 18-bit hash of a key. Value: varints: the highest evicted date, which matches
 //     every key, then up to 16 pairs of a key's 64-bit hash and the highest date, in seconds, of its objects that
@@ -68,23 +68,23 @@
 //     generations, and until a restore is finished.
 //   - `g` generation log (format 3). Key: generation. Value: CBOR record: the time of its end, and the oldest
 //     generation that still had a pending deletion, and the oldest row of `f` that was removed since the previous
-//     record; kept for 64 generations, and from format 5 every 32nd for 32,768.
+//     record; kept for 64 generations, and from format 6 every 32nd for 32,768.
 //   - `l` shared blobs (format 3). Key: ID of a version's first blob. Value: varints: the number of further versions
 //     with the same blobs; then, unless the next two are zero, the versions in a coded class, those in `k`, and the
 //     generation of its row in `f`.
-//   - `k` linked copy (format 5). Key: ID of a first blob, version. Value: CBOR array: bucket, key and ID of a
+//   - `k` linked copy (format 6). Key: ID of a first blob, version. Value: CBOR array: bucket, key and ID of a
 //     version that the labels of its blobs do not describe.
-//   - `f` stale label (format 5). Key: generation since which only linked copies have the blobs, ID of the first.
+//   - `f` stale label (format 6). Key: generation since which only linked copies have the blobs, ID of the first.
 //     Value: CBOR array: the uptime then.
 //   - `r` backdatable uploads (format 3). Key: bucket ID, escaped key, upload ID. Value: log index that created the
 //     internal upload, and that of the change that overtook it, if any.
-//   - `Q` coding queue (format 5). Key: size, blob ID. Value: CBOR array: CRC-32C, reason (0 transition, 1 rewrite, 2
+//   - `Q` coding queue (format 6). Key: size, blob ID. Value: CBOR array: CRC-32C, reason (0 transition, 1 rewrite, 2
 //     padding), generation.
-//   - `O` location (format 5). Key: blob ID. Value: ID of its stripe (package stripecode).
-//   - `T` stripe (format 5). Key: group (4 bytes), generation (4), the last 8 bytes of its ID. Value: CBOR array: the
+//   - `O` location (format 6). Key: blob ID. Value: ID of its stripe (package stripecode).
+//   - `T` stripe (format 6). Key: group (4 bytes), generation (4), the last 8 bytes of its ID. Value: CBOR array: the
 //     stripe's ID, code, members and parity checksums; a bit mask of the members that still live in it; the
 //     generation of its row in `w`, or null.
-//   - `w` damaged stripe (format 5). Key: generation in which a member first left, stripe ID. Value: CBOR array: the
+//   - `w` damaged stripe (format 6). Key: generation in which a member first left, stripe ID. Value: CBOR array: the
 //     uptime then.
 //   - `ychain` chain of batches (package pebblecheck) (format 2). Key: link number. Value: empty.
 //
@@ -109,7 +109,7 @@
 //   - From format 4: The least timestamp of a new record and the greatest of a delete marker. The log index at which
 //     the uptime last passed a second. With one voter, up to 8 ranges of timestamps whose age a step of the clock
 //     must not raise.
-//   - From format 5: The finished share of each shard of the running lifecycle scan.
+//   - From format 6: The finished share of each shard of the running lifecycle scan.
 //     The cluster time and its resets. Up to 16 internal uploads that can still take effect before a
 //     change of their key's tags or ACL.
 //

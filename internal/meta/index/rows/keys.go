@@ -91,7 +91,7 @@ const (
 	TableBackdatable Table = 'r'
 
 	// FirstLocalTable and the later tables differ between members. They hold the chain of transactions, after the row
-	// of TableFilterCopy. Until release 0.4.0 they also held a filter of all keys.
+	// of TableFilterCopy. Until release 0.5.0 they also held a filter of all keys.
 	FirstLocalTable        = TableFilterLog
 	TableFilterLog   Table = 'x'
 	TableFilterCopy  Table = 'y'

@@ -94,7 +94,7 @@ type Header struct {
 	// The remaining fields need model.Format5. It uses no VersionTime, UptimeSecondIndex or MaxMarkerTime.
 
 	model.ClusterClock
-	ChangeLog ChangeLogState `cbor:"931,keyasint,omitzero"`
+	ChangeLogs [change.LogCount]ChangeLogState `cbor:"582,keyasint,omitzero"`
 	// EventQueues has the queue of each of State.Destinations. It is replaced, never modified, once published.
 	EventQueues []change.Queue          `cbor:"930,keyasint,omitempty"`
 	Coding      indexquery.CodingCounts `cbor:"818,keyasint,omitzero"`

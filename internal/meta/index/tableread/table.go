@@ -27,7 +27,7 @@ const bloomPolicy = bloom.FilterPolicy(0)
 
 // table is an open table file with its Bloom filter and the positions of its data blocks.
 type table struct {
-	// filter is nil in a table that release 0.4.0 or an earlier one wrote into the last level.
+	// filter is nil in a table that release 0.5.0 or an earlier one wrote into the last level.
 	filter []byte
 	// All keys of the table begin with prefixSize equal bytes, which separators omits. The separator of a
 	// block is at least its last key, and at most the first key of the next block. Each is packed.
