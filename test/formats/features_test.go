@@ -2,7 +2,9 @@ package formats
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -39,6 +41,7 @@ func checkFeatureArchive(t *testing.T, path string) {
 		for _, name := range cluster.ListNames(harness.RoleData) {
 			require.Zero(t, cluster.ReadMetric(name, "photostore_backfill_blobs_total"), name)
 		}
+		checkMirrorQueue(t, cluster)
 		checkFeatures(t, cluster)
 	})
 	for _, source := range []string{"recovery log", "backup"} {
@@ -67,11 +70,17 @@ func checkFeatures(t *testing.T, cluster *harness.Cluster) {
 	cluster.WaitUntilSettled()
 	report := cluster.RunFsck("--deep")
 	require.Zero(t, report.Dangling+report.UnderReplicated+report.Corrupt, "%+v", report)
-	require.Contains(t, cluster.Run("role", "list", "--json"), roleIssuer)
-
 	photos := cluster.OpenBucket(plainBucket, "gateway-1")
-	for key, label := range map[string]string{"logged": "logged", "copy": "source", "second copy": "source"} {
-		photos.RequireObject(key, generateContent(label, smallObjectSize))
+	photos.RequireObject("logged", generateContent("logged", smallObjectSize))
+	if _, err := os.Stat(filepath.Join(cluster.Dev.Directory, format6File)); !errors.Is(err, fs.ErrNotExist) {
+		checkFormat6Features(t, cluster, photos)
+	}
+}
+
+func checkFormat6Features(t *testing.T, cluster *harness.Cluster, photos *harness.Bucket) {
+	require.Contains(t, cluster.Run("role", "list", "--json"), roleIssuer)
+	for _, key := range []string{"copy", "second copy"} {
+		photos.RequireObject(key, generateContent("source", smallObjectSize))
 	}
 	require.Equal(t, locateObject(t, cluster, "copy").Blobs[0].ID, locateObject(t, cluster, "second copy").Blobs[0].ID)
 	policy, err := photos.Client.GetBucketPolicy(t.Context(), &s3.GetBucketPolicyInput{Bucket: &photos.Name})
@@ -118,7 +127,7 @@ func checkLocks(t *testing.T, bucket *harness.Bucket) {
 // checkQueuedEvents accepts the events that the archive's destination has not received.
 func checkQueuedEvents(t *testing.T, cluster *harness.Cluster) {
 	receiver := new(notifytest.Receiver)
-	defer startWebhook(t, receiver).Close()
+	defer startFixedServer(t, webhookPortOffset, receiver).Close()
 	harness.WaitUntil(t, func() error {
 		events, err := receiver.ListEvents()
 		require.NoError(t, err)
@@ -132,9 +141,9 @@ func checkQueuedEvents(t *testing.T, cluster *harness.Cluster) {
 	})
 }
 
-// startWebhook listens on a fixed port, because the index stores the URL.
-func startWebhook(t *testing.T, handler http.Handler) *httptest.Server {
-	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", harness.ReserveFixedPorts(t)+webhookPortOffset))
+// startFixedServer listens on a fixed port, because an archive stores the URL.
+func startFixedServer(t *testing.T, portOffset int, handler http.Handler) *httptest.Server {
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", harness.ReserveFixedPorts(t)+portOffset))
 	require.NoError(t, err)
 	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
 	server.Start()

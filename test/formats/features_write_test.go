@@ -18,10 +18,13 @@ import (
 	"photostore/test/harness"
 )
 
-// The archives in featuresDirectory have what format 5 added. They hold what these names describe, so none may change.
+// The archives in featuresDirectory have what the formats from 5 on added. They hold what these names describe, so none
+// may change.
 const (
 	featuresDirectory = "features"
 	secretFile        = "archived-secret"
+	// format6File is empty, and marks an archive with the features of that format.
+	format6File       = "format-6"
 	lockedBucket      = "locked"
 	smallObjectSize   = 2000
 	codedObjectCount  = 5
@@ -45,14 +48,18 @@ func createFeatureCluster(t *testing.T) *harness.Cluster {
 
 // writeFeatureArchive stores a cluster whose power has failed before its hard disks had the last upload.
 func writeFeatureArchive(t *testing.T, path string) {
-	cluster, staging := createFeatureCluster(t), t.TempDir()
+	cluster, staging := selectWriter(createFeatureCluster(t)), t.TempDir()
 	cluster.StartAll()
 	cluster.WaitUntilRecoverable()
 	photos, dataNodes := cluster.CreateBucket(plainBucket), cluster.ListNames(harness.RoleData)
-	writeStripe(t, cluster, photos)
-	writeSharedCopies(t, photos)
-	writePolicies(t, cluster, photos)
-	writeLocksAndEvents(t, cluster)
+	writeMirrorQueue(t, cluster, filepath.Join(staging, mirrorDirectory))
+	if cluster.GetStatus().Upgrade.Format >= model.Format6 {
+		require.NoError(t, os.WriteFile(filepath.Join(staging, format6File), nil, 0o600))
+		writeStripe(t, cluster, photos)
+		writeSharedCopies(t, photos)
+		writePolicies(t, cluster, photos)
+		writeLocksAndEvents(t, cluster)
+	}
 	cluster.WaitForCleanFsck()
 	cluster.WaitForCollection(dataNodes...) // The replicas of the stripe would double the size of the archive.
 
@@ -111,7 +118,7 @@ func writePolicies(t *testing.T, cluster *harness.Cluster, bucket *harness.Bucke
 func writeLocksAndEvents(t *testing.T, cluster *harness.Cluster) {
 	bucket, secretPath := cluster.CreateVersionedBucket(lockedBucket), filepath.Join(t.TempDir(), "secret")
 	require.NoError(t, os.WriteFile(secretPath, []byte(notifytest.Secret), 0o600))
-	webhook := startWebhook(t, new(notifytest.Receiver))
+	webhook := startFixedServer(t, webhookPortOffset, new(notifytest.Receiver))
 	cluster.Run("notify", "add", "uploads", "--webhook", webhook.URL, "--signing-secret-file", secretPath)
 	_, err := bucket.Client.PutBucketNotificationConfiguration(t.Context(), &s3.PutBucketNotificationConfigurationInput{
 		Bucket: &bucket.Name, NotificationConfiguration: &types.NotificationConfiguration{

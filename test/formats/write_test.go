@@ -3,6 +3,7 @@ package formats
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -17,10 +18,13 @@ import (
 	"photostore/test/harness"
 )
 
-var archivePath = flag.String("archive", "", "new file to which TestWriteArchive writes a cluster")
+var (
+	archivePath   = flag.String("archive", "", "new file to which TestWriteArchive writes a cluster")
+	archiveBinary = flag.String("archive-binary", "", "release that TestWriteArchive runs, instead of the current code")
+)
 
-// TestWriteArchive writes an archive of the current format and checks it. With -archive it keeps a small archive, and
-// one of the same name in featuresDirectory. Without, it checks a full one and keeps nothing.
+// TestWriteArchive writes an archive, and one of the same name in featuresDirectory, and checks them. With -archive it
+// keeps them, and the first is small. Without, it checks a full one and keeps nothing.
 func TestWriteArchive(t *testing.T) {
 	path, size := *archivePath, smallArchive
 	if path == "" {
@@ -29,19 +33,22 @@ func TestWriteArchive(t *testing.T) {
 	if t.Run("write", func(t *testing.T) { writeArchive(t, size, path) }) {
 		t.Run("open", func(t *testing.T) { checkArchive(t, path) })
 	}
-	if *archivePath == "" {
-		return
-	}
 	path = filepath.Join(filepath.Dir(path), featuresDirectory, filepath.Base(path))
 	if t.Run("write features", func(t *testing.T) { writeFeatureArchive(t, path) }) {
 		checkFeatureArchive(t, path)
 	}
 }
 
+// selectWriter makes cluster run the binary that writes an archive.
+func selectWriter(cluster *harness.Cluster) *harness.Cluster {
+	cluster.Dev.Executable = cmp.Or(*archiveBinary, cluster.Dev.Executable)
+	return cluster
+}
+
 // writeArchive stores a cluster that has had one clean restart and ends with a crash, so that
 // it has sealed and open segments, and a Raft log to replay.
 func writeArchive(t *testing.T, size archiveSize, path string) {
-	cluster, staging := createCluster(t), t.TempDir()
+	cluster, staging := selectWriter(createCluster(t)), t.TempDir()
 	cluster.StartAll()
 	cluster.WaitUntilSettled()
 	cluster.Run("key", "create", "reader", "--read", plainBucket)

@@ -17,7 +17,7 @@ import (
 
 // StartBackupFollower runs backup --follow with further arguments, at most until the test ends.
 func (c *Cluster) StartBackupFollower(directory string, arguments ...string) *exec.Cmd {
-	follower := c.NewCommand(GetBinary(c.t), append([]string{"backup", "--follow", directory}, arguments...)...)
+	follower := c.NewCommand(c.Dev.Executable, append([]string{"backup", "--follow", directory}, arguments...)...)
 	follower.Stderr = c.t.Output()
 	require.NoError(c.t, follower.Start())
 	c.t.Cleanup(func() { _ = follower.Wait() }) // The end of the test kills it.

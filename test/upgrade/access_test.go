@@ -10,7 +10,7 @@ import (
 	"photostore/test/harness"
 )
 
-// tryAccessFeatures uses a Deny, a session and a limit, which a gateway of release 0.4.0 would not enforce.
+// tryAccessFeatures uses a Deny, a session and a limit, which a gateway of release 0.5.0 would not enforce.
 // It returns the error of each.
 func tryAccessFeatures(t *testing.T, cluster *harness.Cluster, bucket *harness.Bucket) []error {
 	policy := `{"Statement":{"Effect":"Deny","Principal":"*","Action":"*","Resource":"arn:aws:s3:::` + bucket.Name + `/denied"}}`

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"photostore/internal/cluster/model"
 	"photostore/test/harness"
 )
 
@@ -27,7 +26,11 @@ func TestUpgradedClusterCodesAndPacks(t *testing.T) {
 	if *codingSeedFlag == 0 {
 		t.Skip("set -coding-seed to run this test")
 	}
-	cluster := startOldClusterOfSize(t, 7, 7)
+	runForEachRelease(t, upgradeAndCode)
+}
+
+func upgradeAndCode(t *testing.T, release oldRelease) {
+	cluster := startOldClusterOfSize(t, release, 7, 7)
 	names := cluster.ListNames(harness.RoleData, harness.RoleMeta, harness.RoleGateway)
 	keys := &keySet{
 		t: t, bucket: cluster.CreateBucket("keys"), random: rand.New(rand.NewPCG(*codingSeedFlag, 0)),
@@ -43,12 +46,7 @@ func TestUpgradedClusterCodesAndPacks(t *testing.T) {
 		cluster.Terminate(name)
 		startUpgradedNode(cluster, name)
 	}
-	harness.WaitUntil(t, func() error {
-		if format := readFormat(t, cluster); format != model.NewestFormat {
-			return fmt.Errorf("the format is %d, expected %d", format, model.NewestFormat)
-		}
-		return nil
-	})
+	waitForNewestFormat(t, cluster)
 	stopLibrary()
 	keys.requireKeys()
 	for _, bucket := range []string{harness.LibraryBucket, harness.VersionedLibraryBucket} {

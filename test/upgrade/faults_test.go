@@ -21,7 +21,11 @@ func TestMixedReleasesUnderFaults(t *testing.T) {
 	if *faultSeedFlag == 0 {
 		t.Skip("-fault-seed selects this long test")
 	}
-	cluster := startOldClusterOfSize(t, 5, 0)
+	runForEachRelease(t, upgradeUnderFaults)
+}
+
+func upgradeUnderFaults(t *testing.T, release oldRelease) {
+	cluster := startOldClusterOfSize(t, release, 5, 0)
 	random := rand.New(rand.NewPCG(*faultSeedFlag, 0))
 	names := cluster.ListNames(harness.RoleMeta, harness.RoleData)
 	random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
@@ -35,7 +39,11 @@ func TestMixedReleasesUnderFaults(t *testing.T) {
 		victims := drawVictims(cluster, random)
 		var undos []func()
 		for _, name := range victims {
-			undos = append(undos, injectProcessFault(t, cluster, name, slices.Contains(oldNames, name), random))
+			binary := cluster.Dev.Executable
+			if slices.Contains(oldNames, name) {
+				binary = release.getBinary(t)
+			}
+			undos = append(undos, injectProcessFault(t, cluster, name, binary, random))
 		}
 		faultCount += len(victims)
 		time.Sleep(time.Duration(random.Int64N(int64(2 * time.Second))))
@@ -88,9 +96,9 @@ func drawVictims(cluster *harness.Cluster, random *rand.Rand) []string {
 	return victims
 }
 
-// injectProcessFault pauses or kills a node. undo continues it with the release that it had.
+// injectProcessFault pauses or kills a node. undo continues it with binary, which it had.
 func injectProcessFault(
-	t *testing.T, cluster *harness.Cluster, name string, isOld bool, random *rand.Rand,
+	t *testing.T, cluster *harness.Cluster, name, binary string, random *rand.Rand,
 ) (undo func()) {
 	if random.IntN(2) == 0 {
 		t.Logf("pause %s", name)
@@ -101,9 +109,7 @@ func injectProcessFault(
 	cluster.Kill(name)
 	return func() {
 		currentBinary := cluster.Dev.Executable
-		if isOld {
-			cluster.Dev.Executable = getOldBinary(t)
-		}
+		cluster.Dev.Executable = binary
 		cluster.Start(name)
 		cluster.Dev.Executable = currentBinary
 	}

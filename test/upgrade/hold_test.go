@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -34,7 +35,11 @@ func restartNodes(cluster *harness.Cluster, names ...string) {
 }
 
 func TestHeldUpgradeCanBeRevertedAndThenFinalized(t *testing.T) {
-	cluster := startOldCluster(t)
+	runForEachRelease(t, revertAndFinalize)
+}
+
+func revertAndFinalize(t *testing.T, release oldRelease) {
+	cluster := startOldCluster(t, release)
 	currentBinary := cluster.Dev.Executable
 	names := cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway)
 	stored := createStoredVersions(t, cluster)
@@ -42,7 +47,7 @@ func TestHeldUpgradeCanBeRevertedAndThenFinalized(t *testing.T) {
 	hold := statusapi.UpgradeBlocker{Cause: statusapi.BlockerHold, Role: "meta", Name: "meta-3"}
 	upgradeWithHold := func() {
 		cluster.Dev.Executable = currentBinary
-		cluster.SetArguments(hold.Name, "--hold-format=4")
+		cluster.SetArguments(hold.Name, release.formatHoldFlag())
 		restartNodes(cluster, names...)
 		waitForUpgradeState(cluster, statusapi.UpgradeHeld, hold)
 		stored.putVersions(multiBlobSize)
@@ -54,9 +59,12 @@ func TestHeldUpgradeCanBeRevertedAndThenFinalized(t *testing.T) {
 		require.ErrorContains(t, err, "upgrade")
 	}
 	requireNoLockOrQuota(t, cluster, stored.buckets[0])
+	if release.format == model.Format5 {
+		requireSelfCopyKeepsBlobs(t, cluster)
+	}
 	addDestination := []string{"notify", "add", "unused", "--webhook", "http://" + cluster.GetNode("gateway-1").Address}
 	require.Contains(t, cluster.TryRun(addDestination...).Stderr, "finish the upgrade first")
-	cluster.Dev.Executable = getOldBinary(t)
+	cluster.Dev.Executable = release.getBinary(t)
 	cluster.SetArguments(hold.Name)
 	restartNodes(cluster, names...)
 	stored.putVersions(1000)
@@ -75,12 +83,17 @@ func TestHeldUpgradeCanBeRevertedAndThenFinalized(t *testing.T) {
 }
 
 func TestStatusNamesEachProcessThatBlocksTheUpgrade(t *testing.T) {
-	cluster := startOldCluster(t)
+	runForEachRelease(t, checkBlockers)
+}
+
+func checkBlockers(t *testing.T, release oldRelease) {
+	cluster := startOldCluster(t, release)
 	directory := filepath.Join(t.TempDir(), "archive")
-	archive := cluster.NewCommand(getOldBinary(t), "backup", "--follow", directory)
+	archive := cluster.NewCommand(release.getBinary(t), "backup", "--follow", directory)
 	require.NoError(t, archive.Start())
 	t.Cleanup(func() { _ = archive.Wait() }) // The end of the test kills it.
-	require.Contains(t, cluster.Run("status"), "the leader runs 0.4.0")
+	require.Regexp(t, "the leader runs 0.4.0|0.5.0-dev on", cluster.Run("status"))
+	require.Contains(t, cluster.TryRun("upgrade", "finalize").Stderr, "upgrade the metadata nodes first")
 
 	restartNodes(cluster, "meta-1", "meta-2", "meta-3", "data-1", "data-2", "data-3", "gateway-1")
 	status := waitForUpgradeState(cluster, statusapi.UpgradeBlocked,
@@ -89,7 +102,7 @@ func TestStatusNamesEachProcessThatBlocksTheUpgrade(t *testing.T) {
 	require.Contains(t, cluster.Run("status"), "do not run release "+model.Release+": data-4, gateway-2")
 	releases := cluster.Run("upgrade") // The data nodes are in the order in which they joined.
 	require.Regexp(t, `data-3 +data +`+model.Release, releases)
-	require.Regexp(t, `data-4 +data +0\.4\.0`, releases)
+	require.Regexp(t, `data-4 +data +`+regexp.QuoteMeta(release.version), releases)
 	require.EqualValues(t, 2, cluster.ReadMetric(status.Leader, "photostore_cluster_upgrade_blockers", "outdated"))
 	require.EqualValues(t, 1, cluster.ReadMetric("data-1", "photostore_build_info", model.Release))
 	require.Contains(t, cluster.TryRun("upgrade", "finalize").Stderr, "outdated or down")
@@ -106,6 +119,18 @@ func TestStatusNamesEachProcessThatBlocksTheUpgrade(t *testing.T) {
 
 	require.NoError(t, archive.Process.Kill())
 	waitForUpgradeState(cluster, statusapi.UpgradeComplete)
-	cluster.Dev.Executable = getOldBinary(t)
-	require.Contains(t, cluster.TryRun("status").Stderr, "this process implements format 4: upgrade photostore")
+	cluster.Dev.Executable = release.getBinary(t)
+	require.Contains(t, cluster.TryRun("status").Stderr,
+		fmt.Sprintf("this process implements format %d: upgrade photostore", release.format))
+
+	cluster.Terminate("data-4")
+	cluster.Start("data-4")
+	cluster.Dev.Executable = harness.GetBinary(t)
+	harness.WaitUntil(t, func() error {
+		text := cluster.TryRun("status").Stdout
+		if !regexp.MustCompile(`"data-4" .* outdated release`).MatchString(text) {
+			return fmt.Errorf("the status does not name the refused node: %s", text)
+		}
+		return nil
+	})
 }

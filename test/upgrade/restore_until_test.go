@@ -12,7 +12,7 @@ import (
 
 // The steps are those of the manual of release 0.4.0, during a held upgrade.
 func TestRestoreUntilATimeOfFormat4NamesItsFlagAndChangesNothing(t *testing.T) {
-	cluster := startOldCluster(t)
+	cluster := startOldCluster(t, release040)
 	cluster.SetArguments("meta-1", "--hold-format=4")
 	restartNodes(cluster, cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway)...)
 	bucket, directory := cluster.CreateBucket("photos"), filepath.Join(t.TempDir(), "archive")

@@ -13,7 +13,7 @@ import (
 
 // The data nodes run release 0.4.0 during the DELETE, so they store only its witness.
 func TestRollbackIsNoticedInFormat4(t *testing.T) {
-	cluster := startOldCluster(t)
+	cluster := startOldCluster(t, release040)
 	metaNames, dataNames := cluster.ListNames(harness.RoleMeta), cluster.ListNames(harness.RoleData)
 	restartNodes(cluster, metaNames...)
 	bucket := cluster.CreateBucket("photos")

@@ -9,12 +9,13 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
-// Invariant I6 in format 4, for each release of the leader and of the gateway.
+// Invariant I6 in format 4, for each release of the leader and of the gateway, and across the rise of the format.
 func TestDelayedRequestUndoesNoLaterOneDuringAnUpgrade(t *testing.T) {
-	cluster := startOldCluster(t)
+	cluster := startOldCluster(t, release040)
 	bucket, layout := cluster.CreateBucket("photos"), cluster.GetLayout()
 	accessKey := aws.Credentials{AccessKeyID: layout.AccessKeyID, SecretAccessKey: layout.SecretAccessKey}
 	sendRequest := func(gateway, method, key string, signedAt time.Time) int {
@@ -41,6 +42,21 @@ func TestDelayedRequestUndoesNoLaterOneDuringAnUpgrade(t *testing.T) {
 	}
 	restartNodes(cluster, "gateway-1")
 	requireRefusals("old-leader")
+	cluster.SetArguments("meta-1", release040.formatHoldFlag())
 	restartNodes(cluster, cluster.ListNames(harness.RoleMeta)...)
 	requireRefusals("new-leader")
+
+	restartNodes(cluster, append(cluster.ListNames(harness.RoleData), "gateway-2")...)
+	waitForUpgradeState(cluster, statusapi.UpgradeHeld,
+		statusapi.UpgradeBlocker{Cause: statusapi.BlockerHold, Role: "meta", Name: "meta-1"})
+	now := time.Now()
+	require.Equal(t, http.StatusNoContent, sendRequest("gateway-1", http.MethodDelete, "held", now))
+	cluster.Run("upgrade", "finalize")
+	for _, gateway := range cluster.ListNames(harness.RoleGateway) {
+		// The lookup tells the gateway the new format.
+		require.Equal(t, http.StatusNotFound, sendRequest(gateway, http.MethodHead, "held", now))
+		require.Equal(t, http.StatusServiceUnavailable,
+			sendRequest(gateway, http.MethodPut, "held", now.Add(-3*time.Second)), gateway)
+	}
+	require.Equal(t, http.StatusNotFound, sendRequest("gateway-1", http.MethodHead, "held", now))
 }

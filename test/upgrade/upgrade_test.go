@@ -1,8 +1,7 @@
-// Package upgrade replaces the processes of a running cluster of the previous release, one at a time.
+// Package upgrade replaces the processes of a running cluster of an earlier release, one at a time.
 package upgrade
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -30,16 +29,6 @@ const (
 	multiBlobSize   = 8<<20 + 1000
 )
 
-// getOldBinary returns the binary of the previous release, which .ci/run builds.
-func getOldBinary(t *testing.T) string {
-	const variable = "PHOTOSTORE_TEST_BINARY_0_4_0"
-	path := os.Getenv(variable)
-	if path == "" {
-		t.Skip("set " + variable + " to the binary of release 0.4.0")
-	}
-	return path
-}
-
 // Each role is last once. The random order also mixes the roles.
 var rolesByOrder = map[string][]devcluster.Role{
 	"gateways last":       {harness.RoleMeta, harness.RoleData, harness.RoleGateway},
@@ -49,50 +38,29 @@ var rolesByOrder = map[string][]devcluster.Role{
 }
 
 func TestRollingUpgradeKeepsEveryAnswerRight(t *testing.T) {
-	for order, roles := range rolesByOrder {
-		t.Run(order, func(t *testing.T) {
-			cluster := startOldCluster(t)
-			names := cluster.ListNames(roles...)
-			if roles == nil {
-				names = cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway)
-				rand.New(rand.NewPCG(1, 0)).Shuffle(len(names), func(a, b int) {
-					names[a], names[b] = names[b], names[a]
-				})
+	runForEachRelease(t, func(t *testing.T, release oldRelease) {
+		t.Parallel()
+		for order, roles := range rolesByOrder {
+			// Two orders bound the duration of the tests.
+			if release == release050 && order != "gateways last" && order != "metadata nodes last" {
+				continue
 			}
-			upgradeUnderLoad(t, cluster, names)
-		})
-	}
-}
-
-// startOldCluster returns a cluster that the previous release created and runs. Later starts use the current binary.
-// The test becomes parallel.
-func startOldCluster(t *testing.T) *harness.Cluster { return startOldClusterOfSize(t, 4, 0) }
-
-func startOldClusterOfSize(t *testing.T, dataNodeCount, rackCount int) *harness.Cluster {
-	oldBinary := getOldBinary(t)
-	t.Parallel()
-	currentBinary := harness.GetBinary(t)
-	harness.ReserveProcessors(t)
-	cluster := harness.CreateCluster(t, harness.Options{
-		DataNodeCount: dataNodeCount, RackCount: rackCount,
-		Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
+			t.Run(order, func(t *testing.T) {
+				cluster := startOldCluster(t, release)
+				names := cluster.ListNames(roles...)
+				if roles == nil {
+					names = cluster.ListNames(harness.RoleMeta, harness.RoleData, harness.RoleGateway)
+					rand.New(rand.NewPCG(1, 0)).Shuffle(len(names), func(a, b int) {
+						names[a], names[b] = names[b], names[a]
+					})
+				}
+				upgradeUnderLoad(t, cluster, release, names)
+			})
+		}
 	})
-	cluster.Dev.Executable = oldBinary
-	cluster.Start(cluster.ListNames(harness.RoleMeta)...)
-	var key map[string]string
-	require.NoError(t, json.Unmarshal([]byte(cluster.Run("init", "--json", "--partitions=64", "--gc-grace=8s")), &key))
-	require.NoError(t, cluster.Dev.UpdateLayout(func(layout *devcluster.Layout) error {
-		layout.IsInitialized, layout.AccessKeyID, layout.SecretAccessKey = true,
-			key["access_key_id"], key["secret_access_key"]
-		return nil
-	}))
-	cluster.StartAll()
-	cluster.WaitUntilSettled()
-	cluster.Dev.Executable = currentBinary
-	return cluster
 }
 
-func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
+func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, release oldRelease, names []string) {
 	stored := createStoredVersions(t, cluster)
 	recording := cluster.StartRecording(history.Config{Seed: 1, ConcurrentGroupCount: 2})
 	// The retries only pass over the gateway that is restarting.
@@ -103,9 +71,10 @@ func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
 		stored.putVersions(1000)
 		stored.requireVersions()
 		if index == len(names)-1 {
+			stored.putVersions(multiBlobSize)
 			time.Sleep(observationTime)
 		}
-		require.Equal(t, model.OldestServedFormat, readFormat(t, cluster),
+		require.Equal(t, release.format, readFormat(t, cluster),
 			"the format while %v run the old release", names[index:])
 		t.Logf("upgrade %s", name)
 		cluster.Terminate(name)
@@ -117,12 +86,7 @@ func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
 			cluster.Run("member", "verify") // A member whose checksum differs would stop answering.
 		}
 	}
-	harness.WaitUntil(t, func() error {
-		if format := readFormat(t, cluster); format != model.NewestFormat {
-			return fmt.Errorf("the format is %d after the last upgrade, expected %d", format, model.NewestFormat)
-		}
-		return nil
-	})
+	waitForNewestFormat(t, cluster)
 	recording.WaitForService()
 	load.WaitForRequests(100)
 	stored.putVersions(multiBlobSize)
@@ -131,7 +95,7 @@ func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
 
 	// A crash makes every node read what both releases have stored on its disk.
 	cluster.KillAll()
-	requireOldReleaseStopsAtUpgrade(t, cluster, diskOfOldFormat)
+	requireOldReleaseStopsAtUpgrade(t, cluster, release, diskOfOldFormat)
 	cluster.StartAll()
 	cluster.WaitForReadiness(names...)
 	stored.requireVersions()
@@ -144,12 +108,14 @@ func upgradeUnderLoad(t *testing.T, cluster *harness.Cluster, names []string) {
 
 // requireOldReleaseStopsAtUpgrade starts the old release on a member whose log holds the format upgrade,
 // and whose index has lost it, as a crash loses unsynced writes.
-func requireOldReleaseStopsAtUpgrade(t *testing.T, cluster *harness.Cluster, diskOfOldFormat string) {
+func requireOldReleaseStopsAtUpgrade(
+	t *testing.T, cluster *harness.Cluster, release oldRelease, diskOfOldFormat string,
+) {
 	indexDirectory := filepath.Join(cluster.Dev.GetNodeDirectory(crashedMember), "index")
 	require.NoError(t, os.RemoveAll(indexDirectory))
 	require.NoError(t, os.CopyFS(indexDirectory, os.DirFS(filepath.Join(diskOfOldFormat, "index"))))
 	currentBinary := cluster.Dev.Executable
-	cluster.Dev.Executable = getOldBinary(t)
+	cluster.Dev.Executable = release.getBinary(t)
 	cluster.Start(crashedMember)
 	cluster.WaitForExit(crashedMember)
 	require.Contains(t, cluster.ReadLog(crashedMember), "upgrade this member")
@@ -207,7 +173,7 @@ func createStoredVersions(t *testing.T, cluster *harness.Cluster) *storedVersion
 	return stored
 }
 
-// putVersions writes one version through each gateway.
+// putVersions writes one version through each gateway, and destroys another, which the change log records.
 func (s *storedVersions) putVersions(size int) {
 	for _, bucket := range s.buckets {
 		content := bucket.PutRandomObject(versionedKey, size)
@@ -216,6 +182,11 @@ func (s *storedVersions) putVersions(size int) {
 		})
 		require.NoError(s.t, err)
 		s.versions = append(s.versions, storedVersion{head.VersionId, content})
+		put, err := bucket.Client.PutObject(s.t.Context(), &s3.PutObjectInput{Bucket: &bucket.Name, Key: new("other")})
+		require.NoError(s.t, err)
+		_, err = bucket.Client.DeleteObject(s.t.Context(),
+			&s3.DeleteObjectInput{Bucket: &bucket.Name, Key: new("other"), VersionId: put.VersionId})
+		require.NoError(s.t, err)
 	}
 }
 
