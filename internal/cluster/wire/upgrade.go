@@ -25,8 +25,7 @@ type MemberRelease struct {
 type RefusedProcess struct {
 	PeerHost string       `cbor:"1,keyasint"`
 	Format   model.Format `cbor:"2,keyasint"`
-	// The remaining fields are empty unless it is a data node or a gateway.
-	Name    string `cbor:"3,keyasint,omitempty"`
-	Address string `cbor:"4,keyasint,omitempty"`
-	Host    string `cbor:"5,keyasint,omitempty"`
+	// GatewayName is empty for a data node. Both fields are empty if its calls do not identify it.
+	GatewayName string `cbor:"3,keyasint,omitempty"`
+	Address     string `cbor:"4,keyasint,omitempty"`
 }

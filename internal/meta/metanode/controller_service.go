@@ -130,7 +130,7 @@ func (n *node) assembleStatus(runner *controller.Runner) *statusapi.Status {
 	status.Mirrors = controller.DescribeMirrors(n.readClusterTime(), n.index.ListMirrors())
 	status.Clock = n.describeClock()
 	status.IsRecoverable, status.HasRecoveryGap = n.keeper.Load().Assess(runner.SelectIntactLogNodes())
-	status.RefusedNodes = append(status.RefusedNodes, n.upgrades.ListRefusedNodes()...)
+	status.RefusedNodes = append(status.RefusedNodes, n.upgrades.ListRefusedNodes(status.DataNodes)...)
 	controller.Summarize(status)
 	status.Advice = append(status.Advice, adviseOnSlowMembers(status.MetaNodes)...)
 	status.Advice = append(status.Advice, n.adviseOnStaleCopies()...)

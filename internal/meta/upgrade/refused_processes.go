@@ -24,7 +24,7 @@ const (
 	// minUnnamedRefusalTime leaves out a command, which reports the refusal to its user and exits.
 	minUnnamedRefusalTime = 15 * time.Second
 	maxRefusalCount       = 256
-	unnamedProcessName    = "a mirror, archive, console or command"
+	unnamedProcessName    = "a gateway, mirror, archive, console or command"
 )
 
 // refusalTable is safe for concurrent use. The zero value is empty.
@@ -35,15 +35,17 @@ type refusalTable struct {
 
 type refusalTimes struct{ firstAt, lastAt time.Time }
 
-// describeCaller names the process if call is its heartbeat.
+// describeCaller identifies a data node or a gateway by call, if it can. One that has never had an answer sends no
+// heartbeat, but a data node still asks for a check of its address.
 func describeCaller(call rpc.RefusedCall) wire.RefusedProcess {
 	process := wire.RefusedProcess{Format: call.Format}
 	process.PeerHost, _, _ = net.SplitHostPort(call.Peer.String()) // A TCP address has a port.
 	if request := wire.MethodHeartbeat.DecodeRefusedRequest(call); request != nil {
-		registration := &request.Registration
-		process.Name, process.Address, process.Host = registration.Name, registration.Address, registration.Host
+		process.Address = request.Registration.Address
+	} else if check := wire.MethodCheckAddress.DecodeRefusedRequest(call); check != nil {
+		process.Address = check.Address
 	} else if gateway := wire.MethodGatewayHeartbeat.DecodeRefusedRequest(call); gateway != nil {
-		process.Name, process.Address = gateway.Name, gateway.Address
+		process.GatewayName, process.Address = gateway.Name, gateway.Address
 	}
 	return process
 }
@@ -69,34 +71,42 @@ func (t *refusalTable) listProcesses(now time.Time) (processes []wire.RefusedPro
 		return now.Sub(times.lastAt) > refusalTimeout
 	})
 	for process, times := range t.refusals {
-		if process.Name != "" || times.lastAt.Sub(times.firstAt) >= minUnnamedRefusalTime {
+		if process.Address != "" || times.lastAt.Sub(times.firstAt) >= minUnnamedRefusalTime {
 			processes = append(processes, process)
 		}
 	}
 	return processes
 }
 
-// listRefusedNodes merges the reports of members. A call without a name counts only if no named process can have made
-// it.
-func listRefusedNodes(members []Member) (nodes []statusapi.RefusedNode) {
+// listRefusedNodes merges the reports of members. A call without an address counts only if no identified process can
+// have made it.
+func listRefusedNodes(members []Member, dataNodes []statusapi.DataNodeStatus) (nodes []statusapi.RefusedNode) {
 	var processes []wire.RefusedProcess
-	hasNamedProcess := map[string]bool{}
+	hasIdentifiedProcess := map[string]bool{}
 	for _, member := range members {
 		for _, process := range member.RefusedProcesses {
 			processes = append(processes, process)
-			hasNamedProcess[process.PeerHost] = hasNamedProcess[process.PeerHost] || process.Name != ""
+			hasIdentifiedProcess[process.PeerHost] = hasIdentifiedProcess[process.PeerHost] || process.Address != ""
 		}
 	}
 	for _, process := range processes {
-		if process.Name == "" && hasNamedProcess[process.PeerHost] {
+		if process.Address == "" && hasIdentifiedProcess[process.PeerHost] {
 			continue
 		}
-		nodes = append(nodes, statusapi.RefusedNode{
-			Name: cmp.Or(process.Name, unnamedProcessName), Address: cmp.Or(process.Address, process.PeerHost),
-			Host: process.Host,
+		refused := statusapi.RefusedNode{
+			Name: cmp.Or(process.GatewayName, "a data node"), Address: process.Address,
 			Reason: fmt.Sprintf("it runs an outdated release with format %d, and needs release %s",
 				process.Format, model.Release),
-		})
+		}
+		if process.Address == "" {
+			refused.Name, refused.Address = unnamedProcessName, process.PeerHost
+		}
+		for _, node := range dataNodes {
+			if node.Address == process.Address && node.State != "retired" && node.State != "replaced" {
+				refused.Name, refused.Host = node.Name, node.Host
+			}
+		}
+		nodes = append(nodes, refused)
 	}
 	slices.SortFunc(nodes, func(a, b statusapi.RefusedNode) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
@@ -105,9 +115,9 @@ func listRefusedNodes(members []Member) (nodes []statusapi.RefusedNode) {
 }
 
 // ListRefusedNodes returns the running processes that a member refused for their format, as of the last poll.
-func (r *Runner) ListRefusedNodes() []statusapi.RefusedNode {
+func (r *Runner) ListRefusedNodes(dataNodes []statusapi.DataNodeStatus) []statusapi.RefusedNode {
 	if last := r.lastReport.Load(); last != nil {
-		return listRefusedNodes(last.members)
+		return listRefusedNodes(last.members, dataNodes)
 	}
 	return nil
 }

@@ -14,12 +14,13 @@ import (
 func TestNodeThatSeveralMembersRefuseIsListedOnce(t *testing.T) {
 	release := wire.MemberRelease{RefusedProcesses: []wire.RefusedProcess{
 		{PeerHost: "192.0.2.7", Format: model.Format5},
-		{PeerHost: "192.0.2.7", Format: model.Format5, Name: "data-4", Address: "data-4:1", Host: "host-4"},
+		{PeerHost: "192.0.2.7", Format: model.Format5, Address: "data-4:1"},
 	}}
 	require.Equal(t, []statusapi.RefusedNode{{
 		Name: "data-4", Address: "data-4:1", Host: "host-4",
 		Reason: "it runs an outdated release with format 5, and needs release " + model.Release,
-	}}, listRefusedNodes([]Member{{"meta-1", release}, {"meta-2", release}}))
+	}}, listRefusedNodes([]Member{{"meta-1", release}, {"meta-2", release}},
+		[]statusapi.DataNodeStatus{{Name: "data-4", Address: "data-4:1", Host: "host-4"}}))
 }
 
 func TestUnnamedProcessIsListedOnlyWhileItKeepsCalling(t *testing.T) {
@@ -30,6 +31,6 @@ func TestUnnamedProcessIsListedOnlyWhileItKeepsCalling(t *testing.T) {
 		table.recordRefusal(process, now)
 	}
 	release := wire.MemberRelease{RefusedProcesses: table.listProcesses(now)}
-	require.Equal(t, "192.0.2.7", listRefusedNodes([]Member{{"meta-1", release}})[0].Address)
+	require.Equal(t, "192.0.2.7", listRefusedNodes([]Member{{"meta-1", release}}, nil)[0].Address)
 	require.Empty(t, table.listProcesses(now.Add(refusalTimeout)))
 }
