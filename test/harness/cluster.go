@@ -106,6 +106,10 @@ func (c *Cluster) cleanUp() {
 		}
 	}
 	if c.t.Failed() {
+		for _, path := range []string{"/proc/loadavg", "/proc/pressure/cpu", "/proc/pressure/io"} {
+			content, _ := os.ReadFile(path) // A kernel may lack the last two.
+			c.t.Logf("%s: %q", path, content)
+		}
 		for _, node := range c.GetLayout().Nodes {
 			c.t.Logf("end of the log of %s:\n%s", node.Name, c.Dev.ReadLogTail(node.Name, failureLogLineCount))
 		}

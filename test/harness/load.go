@@ -55,6 +55,8 @@ func (c *Cluster) StartLoad(options LoadOptions) *Load {
 	if hasRaceDetector() {
 		connectionCount = maxRaceConnections
 	}
+	seed := rand.Uint64()
+	c.t.Logf("the seed of the load is %d", seed)
 	generator, err := bench.NewGenerator(bench.Target{
 		Endpoints: options.Endpoints, Bucket: "load", Region: devcluster.Region,
 		AccessKeyID: layout.AccessKeyID, SecretAccessKey: layout.SecretAccessKey,
@@ -62,7 +64,7 @@ func (c *Cluster) StartLoad(options LoadOptions) *Load {
 	}, bench.Workload{
 		Mix: cmp.Or(options.Mix, "get:10,range:2,put:6,delete:2"), Keys: cmp.Or(options.Keys, "newest,uniform"),
 		Sizes:  cmp.Or(options.Sizes, bench.DefaultSizes),
-		Photos: cmp.Or(options.Photos, 200), Skew: 0.99, Seed: rand.Uint64(),
+		Photos: cmp.Or(options.Photos, 200), Skew: 0.99, Seed: seed,
 	})
 	require.NoError(c.t, err)
 	c.t.Cleanup(generator.Close)

@@ -26,8 +26,9 @@ const (
 	portBlockCount = 60
 	// fixedPort follows the last block. Archived clusters store it, so it must never change.
 	fixedPort = 32000
-	// processorsPerCluster sets how many tests may run clusters at once on a machine.
-	processorsPerCluster = 2
+	// processorsPerCluster sets how many tests may run clusters at once on a machine. Servers with the race detector
+	// take more CPU time.
+	processorsPerCluster, processorsPerRaceCluster = 2, 4
 )
 
 // Timeout bounds each wait for a condition. It is far above what a loaded machine needs.
@@ -78,7 +79,11 @@ func acquireProcessors(t testing.TB, hasPriority bool) io.Closer {
 			processors = append(processors, processor)
 		}
 	}
-	processors = processors[:min(len(processors), max(len(processors)/processorsPerCluster, 2))]
+	clusterCount := len(processors) / processorsPerCluster
+	if hasRaceDetector() {
+		clusterCount = len(processors) / processorsPerRaceCluster
+	}
+	processors = processors[:min(len(processors), max(clusterCount, 2))]
 	isUsable := func(int) bool { return true }
 	if !hasPriority {
 		_, queueHead := acquireResource(t, fmt.Sprint("queue-", len(processors)), processors[:1], isUsable)

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"errors"
+	"fmt"
 
 	"photostore/internal/cluster/statusapi"
 )
@@ -12,6 +13,17 @@ func (c *Cluster) WaitUntilRecoverable() {
 	c.WaitForStatus(func(status *statusapi.Status) error {
 		if !status.IsRecoverable {
 			return errors.New("the cluster is not recoverable")
+		}
+		return nil
+	})
+}
+
+// WaitForLogNodes returns once the recovery log has moved to count log nodes.
+func (c *Cluster) WaitForLogNodes(count int) {
+	c.t.Helper()
+	c.WaitForStatus(func(status *statusapi.Status) error {
+		if nodes := status.LogNodes; nodes == nil || len(nodes.Nodes) != count || nodes.IsChanging {
+			return fmt.Errorf("the log nodes are %v, expected %d", nodes, count)
 		}
 		return nil
 	})

@@ -11,19 +11,13 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
 // waitForLogNodes waits until the recovery log has moved to count log nodes.
 func waitForLogNodes(t *testing.T, cluster *harness.Cluster, count int) {
 	t.Helper()
-	cluster.WaitForStatus(func(status *statusapi.Status) error {
-		if nodes := status.LogNodes; nodes == nil || len(nodes.Nodes) != count || nodes.IsChanging {
-			return fmt.Errorf("the log nodes are %v, expected %d", nodes, count)
-		}
-		return nil
-	})
+	cluster.WaitForLogNodes(count)
 	cluster.CreateBucket("after-the-change")
 }
 
@@ -174,7 +168,8 @@ func TestCollectionIsTurnedOffWhileTheRestartedGroupWaits(t *testing.T) {
 	dataNodes, members := cluster.ListNames(harness.RoleData), cluster.ListNames(harness.RoleMeta)
 	cluster.Kill(dataNodes...)
 	cluster.Kill(members...)
-	cluster.Start(members...)
+	// A sole voter then leads later than a gateway's request would wait.
+	cluster.StartAfterShellCommand("sleep 2", members...)
 	require.Contains(t, cluster.TryRun("collection", "off").Stderr, "The change is pending")
 	cluster.Start(dataNodes...)
 	cluster.WaitUntilSettled()

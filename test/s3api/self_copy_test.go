@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,8 +28,9 @@ func (c client) TestSelfCopyOfAttributesKeepsETag(_ *testing.T) {
 // Only a copy that has found its source names the source's version.
 func (c client) TestSelfCopyOfDeletedSourceFailsPrecondition(t *testing.T) {
 	c.enableVersioning()
-	for range 30 {
-		c.putKeys("key")
+	for round := range 30 {
+		// A PUT that arrives late and equals one of the same second cannot be told from that one's abandoned attempt.
+		c.send("PUT", "key", strconv.Itoa(round)).expectStatus(200)
 		result := c.sendConcurrently(2, func(sender client, index int) reply {
 			if index == 1 {
 				return sender.send("DELETE", "key", "")

@@ -84,10 +84,14 @@ func (c client) runPhotostore(arguments ...string) string {
 func TestAPI(t *testing.T) {
 	options := buildClusterOptions(0, "--trusted-proxy", trustedProxyAddress)
 	e := newEnvironment(t, harness.StartPriorityCluster(t, options))
+	// The cluster has the processors of one test, whatever go test's -parallel allows.
+	semaphore := make(chan struct{}, 8)
 	for method := range reflect.TypeFor[client]().Methods() {
 		for _, scheme := range []string{"http", "https"} {
 			t.Run(strings.TrimPrefix(method.Name, "Test")+"/"+scheme, func(t *testing.T) {
 				t.Parallel()
+				semaphore <- struct{}{}
+				defer func() { <-semaphore }()
 				method.Func.Interface().(func(client, *testing.T))(e.newClient(t, scheme), t)
 			})
 		}

@@ -99,6 +99,7 @@ func TestForcedFinishKeepsTheUploadsAfterTheRestore(t *testing.T) {
 	c.WipeMetadata()
 	c.Run("restore", "--accept-loss", "--open", backup)
 	c.WaitForReadiness("gateway-1", "data-1", "data-2")
+	c.WaitForLogNodes(2) // The group must outlast the loss of either node.
 	content := c.photos.PutRandomObject("photo", 100)
 	holders := c.locateObject("photo")
 	c.Kill(holders...)
