@@ -25,6 +25,9 @@ import (
 // maxStatusNodeCount is the largest number of data nodes that `status` lists one by one.
 const maxStatusNodeCount = 12
 
+// statusTimeout is shorter than that of the other commands, because a group without a leader is a status too.
+const statusTimeout = 4 * time.Second
+
 type statusCommand struct{ adminFlags }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -33,7 +36,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	status, err := requestStatus(ctx, client)
+	statusCtx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status, err := requestStatus(statusCtx, client)
 	switch {
 	case err != nil && !c.JSON && ctx.Err() == nil:
 		return errors.Join(writeOutage(os.Stdout, c.describeOutage(ctx, client, err)), err)

@@ -81,6 +81,7 @@ func newLookupOverloadError() error {
 type batcher[Item comparable, Result any] struct {
 	pipeline     pipeline
 	maxItemCount int
+	timeout      time.Duration
 	send         func(ctx context.Context, items []Item) (Result, error)
 
 	mutex sync.Mutex
@@ -119,7 +120,7 @@ func (b *batcher[Item, Result]) enqueue(item Item) (*readBatch[Item, Result], in
 			return nil, 0
 		}
 		b.queue = append(b.queue, &readBatch[Item, Result]{
-			indexes: map[Item]int{}, deadline: time.Now().Add(requestTimeout), done: make(chan struct{}),
+			indexes: map[Item]int{}, deadline: time.Now().Add(b.timeout), done: make(chan struct{}),
 		})
 		b.pipeline.signalWork()
 	}

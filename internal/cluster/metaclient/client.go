@@ -22,6 +22,9 @@ const (
 	// requestTimeout bounds every call, so that a gateway without a metadata majority answers
 	// within 5 s (promise P4). It spans several elections.
 	requestTimeout = 4 * time.Second
+	// operatorTimeout replaces it for an admin command, which often follows the start of the members. A restarted
+	// group opens its index, collects witnesses for 3 s and then searches the recovery log.
+	operatorTimeout = 15 * time.Second
 
 	maxLookupsPerBatch = 512
 	maxBatchesInFlight = 16
@@ -47,7 +50,7 @@ type Config struct {
 	// IsBackground marks a client for which no user waits. It asks a further member only after
 	// backgroundHedgeDelay, so that a thousand such clients do not overload a late or new leader.
 	IsBackground bool
-	// Operator is set by admin commands. See wire.CommitRequest.
+	// Operator is set by admin commands, and selects operatorTimeout. See wire.CommitRequest.
 	Operator string
 	// IsInternal is set by the metadata leader. See wire.CommitRequest.
 	IsInternal bool
@@ -119,6 +122,7 @@ func New(config Config) *Client {
 	c.commitPipeline = newPipeline(commitOverlapDelay, maxBatchesInFlight)
 	c.commitPipeline.getMinInterval = c.GetCommitInterval
 	c.lookups.pipeline = newPipeline(lookupOverlapDelay, maxBatchesInFlight)
+	c.lookups.timeout, c.mapRefreshes.timeout = c.getTimeout(), c.getTimeout()
 	c.lookups.maxItemCount, c.lookups.send = maxLookupsPerBatch, c.sendLookups
 	c.mapRefreshes.pipeline = newPipeline(0, 1)
 	c.mapRefreshes.maxItemCount = maxLookupsPerBatch
@@ -134,6 +138,14 @@ func New(config Config) *Client {
 		c.workers.Go(func() { c.watchSeeds(ctx) })
 	}
 	return c
+}
+
+// getTimeout returns the bound on each call.
+func (c *Client) getTimeout() time.Duration {
+	if c.operator != "" {
+		return operatorTimeout
+	}
+	return requestTimeout
 }
 
 // Close stops the client. No call is in progress or follows.

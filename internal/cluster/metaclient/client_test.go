@@ -226,7 +226,7 @@ func TestAbandonedLookupNamesTheLastRefusal(t *testing.T) {
 
 func TestReadNeverJoinsBatchThatWasSent(t *testing.T) {
 	var clock atomic.Int64
-	reads := batcher[int, int64]{pipeline: newPipeline(lookupOverlapDelay, 4), maxItemCount: 8}
+	reads := batcher[int, int64]{pipeline: newPipeline(lookupOverlapDelay, 4), maxItemCount: 8, timeout: requestTimeout}
 	reads.send = func(context.Context, []int) (int64, error) { return clock.Add(1), nil }
 	go reads.run(t.Context())
 	var readers sync.WaitGroup

@@ -45,7 +45,7 @@ func (c *Client) CommitAll(ctx context.Context, commands []indexcmd.Command) ([]
 func (c *Client) CommitAllFor(
 	ctx context.Context, requester Requester, commands []indexcmd.Command,
 ) ([]indexcmd.CommandResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.getTimeout())
 	defer cancel()
 	// A command that the state machine refuses still takes space in the log. The leader cannot refuse it earlier,
 	// because its batch may be the retry of a committed one.
@@ -108,7 +108,7 @@ func (c *Client) sendBatch(ctx context.Context, batch *CommitBatch) {
 	if built == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.getTimeout())
 	defer cancel()
 	request := wire.CommitRequest{Witness: c.GetState().Witness, Batch: codec.Marshal(built), Operator: c.operator}
 	request.AcceptsPending, request.IsInternal = c.acceptsPending.Load(), c.isInternal

@@ -21,7 +21,7 @@ const leaderCheckInterval = 100 * time.Millisecond
 func CallLeader[Request, Response any](
 	ctx context.Context, c *Client, method rpc.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.getTimeout())
 	defer cancel()
 	var response *Response
 	_, err := c.retryOnLeader(ctx, func(ctx context.Context, address string) (err error) {

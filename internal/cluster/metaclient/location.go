@@ -41,6 +41,7 @@ func (c *Client) startStripeLookups(ctx context.Context) {
 	c.stripeLookups.send, c.staleStripeLookups.send = c.sendStripeLookups, c.sendStaleStripeLookups
 	for _, lookups := range []*stripeBatcher{&c.stripeLookups, &c.staleStripeLookups} {
 		lookups.pipeline, lookups.maxItemCount = newPipeline(lookupOverlapDelay, maxBatchesInFlight), maxLookupsPerBatch
+		lookups.timeout = c.getTimeout()
 		c.workers.Go(func() { lookups.run(ctx) })
 	}
 }

@@ -22,7 +22,7 @@ func (c *Client) GetMap() *ring.Map { return c.currentMap.Load().Map }
 
 // RefreshMap returns a placement map that is at least as new as the call.
 func (c *Client) RefreshMap(ctx context.Context) (*ring.Map, error) {
-	waitCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	waitCtx, cancel := context.WithTimeout(ctx, c.getTimeout())
 	defer cancel()
 	refreshed, _, err := c.mapRefreshes.submit(waitCtx, struct{}{})
 	if err != nil {

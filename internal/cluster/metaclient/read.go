@@ -45,7 +45,7 @@ func (c *Client) Query(ctx context.Context, query indexquery.Query) (indexquery.
 func (c *Client) QueryAll(
 	ctx context.Context, queries []indexquery.Query,
 ) ([]indexquery.QueryResult, indexquery.State, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.getTimeout())
 	defer cancel()
 	response, err := c.read(ctx, queries, maxHedgeDelay)
 	if err != nil {
