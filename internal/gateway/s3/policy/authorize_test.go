@@ -91,6 +91,10 @@ func TestPrincipals(t *testing.T) {
 			[...]Decision{AllowedPublicly, Denied, Denied, Denied}},
 		{[]string{buildStatement("Deny", "*", `"NotPrincipal":`+readerARN), allowAll},
 			[...]Decision{Denied, AllowedPublicly, Denied, Denied}},
+		{[]string{buildStatement("Deny", "*", `"NotPrincipal":{"AWS":["`+reader.GetARN()+`","`+model.AccountARN+`"]}`), allowAll},
+			[...]Decision{Denied, AllowedPublicly, Denied, Denied}},
+		{[]string{buildStatement("Deny", "*", `"NotPrincipal":{"AWS":"`+model.AccountARN+`"}`), allowAll},
+			[...]Decision{Denied, AllowedPublicly, AllowedPublicly, AllowedPublicly}},
 	} {
 		for index, key := range []*model.AccessKey{nil, reader, stranger, phones} {
 			request := newRequest(key, PutObject, "key")

@@ -172,7 +172,8 @@ func (p *parser) parseStatementPrincipals(source *statementDocument, isDeny bool
 		return principalSet{}, newMalformedError("NotPrincipal needs the Effect Deny")
 	}
 	set, err := p.parsePrincipals(source.NotPrincipal, isDeny)
-	set.isNegated = true
+	// AWS requires the account beside an exempted user, and still denies the account's other users.
+	set.isNegated, set.hasAccount = true, set.hasAccount && len(set.accessKeyIDs) == 0
 	return set, err
 }
 
