@@ -45,6 +45,10 @@ func revertAndFinalize(t *testing.T, release oldRelease) {
 	stored := createStoredVersions(t, cluster)
 	load := cluster.StartLoad(harness.LoadOptions{Rate: 50, Retries: 3})
 	hold := statusapi.UpgradeBlocker{Cause: statusapi.BlockerHold, Role: "meta", Name: "meta-3"}
+	if release.format >= model.Format5 {
+		// Each release then trims the change log for the other, and reads the tables that its erasure has written.
+		cluster.SetArguments("meta", "--erasure-interval=8s")
+	}
 	upgradeWithHold := func() {
 		cluster.Dev.Executable = currentBinary
 		cluster.SetArguments(hold.Name, release.formatHoldFlag())

@@ -61,9 +61,7 @@ func startOldClusterOfSize(t *testing.T, release oldRelease, dataNodeCount, rack
 		Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
 	}
 	if release.format >= model.Format5 {
-		// An object of several blobs fills the upload log. Each release also trims the change log for the other, and
-		// reads the tables that its erasure has written.
-		options.LogBytes, options.Arguments["meta"] = 32<<20, []string{"--erasure-interval=8s"}
+		options.LogBytes = 32 << 20 // An object of several blobs nearly fills the upload log.
 	}
 	cluster := harness.CreateCluster(t, options)
 	cluster.Dev.Executable = oldBinary
