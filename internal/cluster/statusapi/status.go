@@ -221,6 +221,8 @@ type Movement struct {
 	BytesPerSecond int64 `json:"bytes_per_second"`
 	// RemainingSeconds is an estimate, or zero if there is none.
 	RemainingSeconds int64 `json:"remaining_seconds"`
+	// SpaceWaitCount is the number of partitions of a blocked movement whose copies would take the space for uploads.
+	SpaceWaitCount int `json:"space_wait_count,omitempty"`
 }
 
 // SettingsStatus shows model.Settings.

@@ -1,8 +1,6 @@
 package controller
 
 import (
-	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -27,8 +25,6 @@ const (
 	// At most maxReturnsPerStep nodes take their vnodes back from substitutes in each StepInterval, so that a zone of
 	// 1,000 does not begin all its backfills, connections and confirmations at once.
 	maxReturnsPerStep = 8
-	// recordOverheadBytes covers the header, name and descriptor that a disk stores with a blob.
-	recordOverheadBytes = 2 << 10
 )
 
 // progress tracks whether a node's backfill advances.
@@ -60,16 +56,12 @@ func (c *Controller) trackProgress(now time.Time, fleet fleetReport, isPaused bo
 }
 
 // inFlight counts the vnodes that one node has to backfill. Only total includes stalled ones.
-type inFlight struct {
-	total, active, repairs int
-	// freeBytes is the space that remains once they are copied.
-	freeBytes, capacityBytes int64
-}
+type inFlight struct{ total, active, repairs int }
 
 // dispatcher selects the pending moves that start in one change.
 type dispatcher struct {
 	*placementSummary
-	usage  planner.Usage
+	space  *spaceBudget
 	window int
 	// inFlight is indexed by node ID.
 	inFlight []inFlight
@@ -77,8 +69,10 @@ type dispatcher struct {
 	isRepairing bool
 	// isOffPlan means that a selected move deviates from the plan.
 	isOffPlan bool
-	// isZoneLost means that a zone has dead nodes and no member.
-	isZoneLost bool
+	// lacksSpace means that a receiver of the current partition has no room for it. spaceWaitCount counts the partitions
+	// that do not move for that reason.
+	lacksSpace     bool
+	spaceWaitCount int
 	// The loads of selector count the vnodes that a node has yet to confirm.
 	selector   *ownerSelector
 	isFlapping map[model.NodeID]bool
@@ -92,10 +86,9 @@ type dispatcher struct {
 func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progress, usage planner.Usage) *dispatcher {
 	d := &dispatcher{
 		placementSummary: s,
-		usage:            usage,
+		space:            newSpaceBudget(s, fleet, usage),
 		window:           s.placementMap.GetPartitionCount(),
 		inFlight:         make([]inFlight, len(s.nodes)),
-		isZoneLost:       isZoneLost(s.placementMap),
 		selector:         newOwnerSelector(s.placementMap),
 		isFlapping:       fleet.isFlapping,
 		isReturning:      map[model.NodeID]bool{},
@@ -110,16 +103,7 @@ func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progre
 	for node := range s.placementMap.Nodes() {
 		d.selector.loads[node.ID] = s.nodes[node.ID].unconfirmed
 		counts := &d.inFlight[node.ID]
-		counts.freeBytes = math.MaxInt64
-		if report := fleet.observations[node.ID].report; report.CapacityBytes > 0 {
-			counts.capacityBytes = report.CapacityBytes
-			// A confirmation may be newer than the report.
-			counts.freeBytes = report.FreeBytes - max(0, node.CopiedBytes-report.CopiedBytes)
-		}
 		for _, running := range s.nodes[node.ID].backfills {
-			if running.isCopy {
-				counts.freeBytes -= d.estimateDiskBytes(running.partition)
-			}
 			if running.lacksSource {
 				continue
 			}
@@ -135,26 +119,6 @@ func newDispatcher(s *placementSummary, fleet fleetReport, nodeProgress []progre
 		}
 	}
 	return d
-}
-
-func isZoneLost(placementMap *ring.Map) bool {
-	deadZones, liveZones := map[ring.DomainID]bool{}, map[ring.DomainID]bool{ring.UnknownZone: true}
-	for node := range placementMap.Nodes() {
-		zone := placementMap.GetDomainPath(node.ID)[ring.LevelZone]
-		if node.IsMember() {
-			liveZones[zone] = true
-		} else if node.State == ring.NodeActive {
-			deadZones[zone] = true
-		}
-	}
-	maps.DeleteFunc(deadZones, func(zone ring.DomainID, _ bool) bool { return liveZones[zone] })
-	return len(deadZones) > 0
-}
-
-// estimateDiskBytes returns the space that one replica of the partition takes.
-func (d *dispatcher) estimateDiskBytes(partition model.PartitionID) int64 {
-	digest := d.getDigest(d.usage, partition)
-	return digest.Bytes + digest.Count*recordOverheadBytes
 }
 
 // listMoves returns the moves to start, most urgent first. lastKind is the least urgent kind allowed.
@@ -197,7 +161,7 @@ func (d *dispatcher) admitReturn(partition *ring.Partition) bool {
 // isSpreadRestorableWithoutCopy reports whether the partition has no blobs, and owners that share more failure domains
 // than the planned ones. A substitute in such a partition is confirmed at once, so only the plan replaces it again.
 func (d *dispatcher) isSpreadRestorableWithoutCopy(partition *ring.Partition) bool {
-	return !partition.ID.IsSlot() && d.estimateDiskBytes(partition.ID) == 0 &&
+	return !partition.ID.IsSlot() && d.space.estimateDiskBytes(partition.ID) == 0 &&
 		d.countOverlaps(d.listPlannedClaims(partition)) < d.countOverlaps(listCurrentClaims(d.placementMap, partition))
 }
 
@@ -209,17 +173,28 @@ func (d *dispatcher) listPlannedClaims(partition *ring.Partition) []ring.Claim {
 	return claims
 }
 
-// selectClaims returns the partition's next owners and reserves their windows, or returns nil.
-// It prefers the planned owners. While one of those is busy or cannot store blobs, it takes a
-// single step toward them, and a repair may go to a node outside the plan.
-func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
-	partition := pending.partition
-	if partition.ID.IsSlot() {
-		return d.selectSlotClaims(pending)
+// selectClaims returns the partition's next owners and reserves their windows and space, or returns nil.
+func (d *dispatcher) selectClaims(pending pendingMove) (claims []ring.Claim) {
+	d.lacksSpace = false
+	if pending.partition.ID.IsSlot() {
+		claims = d.selectSlotClaims(pending)
+	} else if claims = d.selectPreferredClaims(pending); claims == nil && d.lacksSpace &&
+		(pending.kind == moveRepair || pending.kind == moveRetire) {
+		claims = d.selectClaimsWithinSpace(pending)
 	}
+	if claims == nil && d.lacksSpace {
+		d.spaceWaitCount++
+	}
+	return claims
+}
+
+// selectPreferredClaims prefers the planned owners. While one of those is busy or cannot store blobs, it takes a
+// single step toward them, and a repair may go to a node outside the plan.
+func (d *dispatcher) selectPreferredClaims(pending pendingMove) []ring.Claim {
+	partition := pending.partition
 	if d.isRepairBlocked(partition, pending.copyCount) {
 		mustReplace := func(node *ring.Node) bool { return node.NeedsRepair() || isFullReceiver(partition, node) }
-		if claims := d.selector.replaceOwners(partition, mustReplace); d.reserveWindows(pending, claims) {
+		if claims := d.selector.replaceOwners(partition, mustReplace); d.reserveMove(pending, claims) {
 			d.isOffPlan = true
 			return claims
 		}
@@ -227,7 +202,7 @@ func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 		claims := d.selector.replaceOwners(partition,
 			func(node *ring.Node) bool { return !node.IsMember() || isFullReceiver(partition, node) })
 		keepsSpread := d.countOverlaps(claims) <= d.countOverlaps(listCurrentClaims(d.placementMap, partition))
-		if keepsSpread && d.reserveWindows(pending, claims) {
+		if keepsSpread && d.reserveMove(pending, claims) {
 			d.isOffPlan = true
 			return claims
 		}
@@ -237,7 +212,7 @@ func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 	for _, id := range plannedIDs {
 		isAvailable = isAvailable && (partition.FindOwner(id) != nil || d.placementMap.GetNode(id).CanStore())
 	}
-	if isAvailable && d.reserveWindows(pending, planned) {
+	if isAvailable && d.reserveMove(pending, planned) {
 		return planned
 	}
 	for position, owner := range partition.Owners[:min(len(partition.Owners), len(plannedIDs))] {
@@ -251,7 +226,7 @@ func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 		claims := listCurrentClaims(d.placementMap, partition)
 		overlapLimit := max(d.countOverlaps(claims), d.countOverlaps(planned))
 		claims[position] = planned[position]
-		if d.countOverlaps(claims) <= overlapLimit && d.reserveWindows(pending, claims) {
+		if d.countOverlaps(claims) <= overlapLimit && d.reserveMove(pending, claims) {
 			return claims
 		}
 	}
@@ -259,7 +234,7 @@ func (d *dispatcher) selectClaims(pending pendingMove) []ring.Claim {
 		return nil
 	}
 	claims := d.selectOffPlanClaims(pending, plannedIDs)
-	if claims == nil || !d.reserveWindows(pending, claims) {
+	if claims == nil || !d.reserveMove(pending, claims) {
 		return nil
 	}
 	d.isOffPlan = true
@@ -302,19 +277,12 @@ func (d *dispatcher) countOverlaps(claims []ring.Claim) int {
 }
 
 // reserveWindows reports whether the claims change something and every node that they give work
-// has room for it, and if so counts the work. A repair competes only with other repairs.
+// has room for it in its window, and if so counts the work. A repair competes only with other repairs.
 //
-// A rebalancing also needs free space on a new holder. A copy that filled the disk would be canceled, and would
-// start again as soon as its part had been deleted.
-//
-// The copies of a lost zone may not fit into the others. Full disks would stop all writes, so the repair of a
-// partition that still has two copies leaves minNodeFreeFraction of each disk for them.
-//
-// A partition without a verified copy takes no room: its backfill may never end, and must not
+// A partition without a verified copy takes no room there: its backfill may never end, and must not
 // keep the partitions that have a source from being repaired.
 func (d *dispatcher) reserveWindows(pending pendingMove, claims []ring.Claim) bool {
-	var receivers []*inFlight
-	diskBytes := d.estimateDiskBytes(pending.partition.ID)
+	var receivers []ring.Claim
 	isThrottled := pending.kind != moveRestore && pending.copyCount > 0
 	for _, claim := range claims {
 		owner := pending.partition.FindOwner(claim.Node)
@@ -329,26 +297,19 @@ func (d *dispatcher) reserveWindows(pending pendingMove, claims []ring.Claim) bo
 		if isThrottled && (used >= d.window || counts.total-counts.active >= maxStalledWindows*d.window) {
 			return false
 		}
-		if pending.kind == moveRebalance && diskBytes > counts.freeBytes && !pending.partition.IsHolder(claim.Node) {
-			return false
-		}
-		isOptionalRepair := d.isZoneLost && pending.kind == moveRepair && pending.copyCount > 1
-		if isOptionalRepair && float64(counts.freeBytes-diskBytes) < minNodeFreeFraction*float64(counts.capacityBytes) {
-			return false
-		}
-		receivers = append(receivers, counts)
+		receivers = append(receivers, claim)
 	}
-	isChanged := len(receivers) > 0 || len(claims) < len(pending.partition.Owners)
-	if pending.copyCount == 0 {
-		return isChanged
-	}
-	for _, counts := range receivers {
-		counts.total++
-		counts.active++
-		counts.freeBytes -= diskBytes
-		if pending.kind == moveRepair {
-			counts.repairs++
+	for _, claim := range receivers {
+		if beginsCopy(pending.partition, claim) {
+			d.space.chargeCopy(pending.partition.ID, claim.Node)
+		}
+		if counts := &d.inFlight[claim.Node]; pending.copyCount > 0 {
+			counts.total++
+			counts.active++
+			if pending.kind == moveRepair {
+				counts.repairs++
+			}
 		}
 	}
-	return isChanged
+	return len(receivers) > 0 || len(claims) < len(pending.partition.Owners)
 }

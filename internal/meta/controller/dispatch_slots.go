@@ -10,7 +10,7 @@ import (
 //
 // A plan's moves are safe in any order, but a later plan does not know where the fragments of an unfinished move lie.
 // So a group has one retirement or rebalancing at a time. A repair waits for nothing, and goes to another node if the
-// planned one cannot store blobs.
+// planned one cannot store blobs or has no room.
 func (d *dispatcher) selectSlotClaims(pending pendingMove) []ring.Claim {
 	slot := pending.partition
 	id, position := slot.ID.LocateSlot()
@@ -24,7 +24,8 @@ func (d *dispatcher) selectSlotClaims(pending pendingMove) []ring.Claim {
 		return nil
 	}
 	receiver := d.placementMap.GetNode(plannedIDs[position])
-	isOffPlan := !receiver.CanStore()
+	d.lacksSpace = beginsCopy(slot, ring.Claim{Node: receiver.ID}) && !d.space.hasRoom(slot.ID, receiver.ID)
+	isOffPlan := !receiver.CanStore() || d.lacksSpace
 	if isOffPlan {
 		if pending.kind != moveRepair || d.isGroupMoving[id] {
 			return nil
@@ -35,7 +36,7 @@ func (d *dispatcher) selectSlotClaims(pending pendingMove) []ring.Claim {
 		}
 		holders := group.ListHolders()
 		isHolder := func(node *ring.Node) bool { return slices.Contains(holders, node.ID) }
-		if receiver = d.selector.selectOwner(claims, position, isHolder); receiver == nil {
+		if receiver = d.selectReceiver(pending, claims, position, isHolder); receiver == nil {
 			return nil
 		}
 	}

@@ -61,7 +61,7 @@ func TestRepairedVnodesAreNotPlannedBackToAFullNode(t *testing.T) {
 	})
 }
 
-func TestRebalancingStartsNoCopyThatExceedsTheFreeSpace(t *testing.T) {
+func TestRebalancingStartsNoCopyThatTakesTheUploadReserve(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))
 	f.addNodes(ringtest.NewRegistrations(7, 7))
@@ -71,8 +71,8 @@ func TestRebalancingStartsNoCopyThatExceedsTheFreeSpace(t *testing.T) {
 		receiver.report.FreeBytes = receiver.report.CapacityBytes - int64(len(receiver.copies))*bytesPerVnode
 		f.runStep()
 	}
-	require.Equal(t, 10, f.getStatus().DataNodes[6].VnodeCount)
-	require.Equal(t, 10, f.countCopiedVnodes())
+	require.Equal(t, 9, f.getStatus().DataNodes[6].VnodeCount)
+	require.Equal(t, 9, f.countCopiedVnodes())
 
 	receiver.report.FreeBytes = 1000 * bytesPerVnode
 	f.requireBalanced()

@@ -154,6 +154,15 @@ func (s *placementSummary) listSourceHolders(partition model.PartitionID) []mode
 	return s.placementMap.GetGroup(group).ListHolders()
 }
 
+// listSourcePartitions returns the partition, or all slots of a slot's group.
+func (s *placementSummary) listSourcePartitions(partition model.PartitionID) []*ring.Partition {
+	if !partition.IsSlot() {
+		return []*ring.Partition{s.placementMap.GetPartition(partition)}
+	}
+	group, _ := partition.LocateSlot()
+	return s.placementMap.GetGroup(group).Slots
+}
+
 // measureGroupBalance has only zeros if the groups have no plan.
 func (s *placementSummary) measureGroupBalance() planner.Balance {
 	if s.groups.plan == nil {

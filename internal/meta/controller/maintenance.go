@@ -17,8 +17,12 @@ func (s *placementSummary) listLastCopyRepairs(clusterTime time.Time) (changes [
 		isRepairStarted := false
 		for _, holder := range s.listSourceHolders(id) {
 			switch node := s.placementMap.GetNode(holder); {
-			case node.NeedsRepair() || isDead[holder]:
+			case isDead[holder]:
 				isRepairStarted = true
+			case node.NeedsRepair():
+				// A former owner stays a holder after its repair for as long as any owner is down.
+				isRepairStarted = isRepairStarted || s.awaitsSuccessor(id, holder) ||
+					!s.needsSecondCopy(s.placementMap.GetPartition(id), 1)
 			case node.Health.IsDown && node.IsInMaintenance(clusterTime):
 				planned = append(planned, node)
 			case node.Health.IsDown:
@@ -33,4 +37,12 @@ func (s *placementSummary) listLastCopyRepairs(clusterTime time.Time) (changes [
 		}
 	}
 	return changes
+}
+
+// awaitsSuccessor reports whether the node is an owner, or has a substitute, in one of listSourcePartitions.
+func (s *placementSummary) awaitsSuccessor(partition model.PartitionID, node model.NodeID) bool {
+	return slices.ContainsFunc(s.listSourcePartitions(partition), func(source *ring.Partition) bool {
+		return slices.ContainsFunc(source.Owners,
+			func(owner ring.Owner) bool { return owner.Node == node || owner.SubstituteFor == node })
+	})
 }

@@ -80,3 +80,20 @@ func TestLastCopyIsRepairedAtOnceDuringAMaintenance(t *testing.T) {
 		}
 	}
 }
+
+func TestFinishedRepairOfAFormerOwnerDoesNotDelayThatOfALastCopy(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, partitionCount, newZonedRegistrations(6))
+	f.setMaintenance(maintenanceDuration, 3, 6)
+	f.stopNodes(3, 6)
+	f.runFor(5 * time.Second)
+	f.view.Settings.BackgroundPaused = true // No rebalancing gives the new disk a partition of a working node.
+	hasNoLastCopy := func() bool { return f.getStatus().Partitions.ByCopyCount[1] == 0 }
+	f.getNode(1).report.DiskError = "input/output error"
+	f.addNodes(newZonedRegistrations(7)[6:])
+	f.runFor(3 * time.Second)
+	f.runUntil(repairDelay/2, hasNoLastCopy)
+	f.stopNodes(7)
+	f.runFor(3 * time.Second)
+	f.runUntil(repairDelay/2, hasNoLastCopy)
+}

@@ -48,6 +48,11 @@ func (c *Controller) describeMovement(state string, fleet fleetReport, usage pla
 		RemainingBytes: s.sumBytes(usage, s.plannedCopies) +
 			max(0, s.sumBytes(usage, s.runningCopies)-unconfirmedBytes),
 	}
+	if state == "blocked" {
+		dispatch := c.newStatusDispatcher(fleet, usage)
+		dispatch.listMoves(moveRebalance)
+		movement.SpaceWaitCount = dispatch.spaceWaitCount
+	}
 	rate := c.copyRate.getRate()
 	if movement.State == "moving" && rate > 0 && movement.RemainingBytes > 0 {
 		movement.BytesPerSecond, movement.RemainingSeconds = rate, (movement.RemainingBytes+rate-1)/rate
@@ -90,8 +95,13 @@ func (c *Controller) hasAdvancingBackfill(fleet fleetReport) bool {
 
 // hasStartableMove reports whether the dispatcher would start a move.
 func (c *Controller) hasStartableMove(fleet fleetReport, usage planner.Usage) bool {
+	return len(c.newStatusDispatcher(fleet, usage).listMoves(moveRebalance)) > 0
+}
+
+// newStatusDispatcher also works before the first StepPlacement for the summary's nodes.
+func (c *Controller) newStatusDispatcher(fleet fleetReport, usage planner.Usage) *dispatcher {
 	nodeProgress := slices.Concat(c.progress, make([]progress, len(c.summary.nodes)-len(c.progress)))
-	return len(newDispatcher(c.summary, fleet, nodeProgress, usage).listMoves(moveRebalance)) > 0
+	return newDispatcher(c.summary, fleet, nodeProgress, usage)
 }
 
 func (c *Controller) isStalled(node model.NodeID) bool {

@@ -27,6 +27,13 @@ func newOwnerSelector(placementMap *ring.Map) *ownerSelector {
 // selectOwner returns the best node for claims[position], or nil. It prefers a member, then
 // the fewest failure domains in common with the other claims, then the lowest load for its weight.
 func (o *ownerSelector) selectOwner(claims []ring.Claim, position int, isExcluded func(*ring.Node) bool) *ring.Node {
+	return o.selectOwnerByLoad(claims, position, isExcluded,
+		func(node *ring.Node) float64 { return float64(o.loads[node.ID]+1) / float64(node.Weight) })
+}
+
+func (o *ownerSelector) selectOwnerByLoad(
+	claims []ring.Claim, position int, isExcluded func(*ring.Node) bool, getLoad func(*ring.Node) float64,
+) *ring.Node {
 	var best *ring.Node
 	var bestPenalty int
 	var bestLoad float64
@@ -37,7 +44,7 @@ func (o *ownerSelector) selectOwner(claims []ring.Claim, position int, isExclude
 		}
 	}
 	for _, candidate := range o.candidates {
-		load := float64(o.loads[candidate.ID]+1) / float64(candidate.Weight)
+		load := getLoad(candidate)
 		if best != nil && bestPenalty == 0 && load >= bestLoad {
 			continue
 		}
@@ -84,14 +91,21 @@ func isBackfillDeferrable(placementMap *ring.Map, partition *ring.Partition) boo
 	return isRecoveryExpected || placementMap.MeasureRedundancy(partition).CopyCount == placementMap.GetReplicaCount()
 }
 
+func listUnchangedClaims(partition *ring.Partition) []ring.Claim {
+	claims := make([]ring.Claim, len(partition.Owners))
+	for position, owner := range partition.Owners {
+		claims[position] = ring.Claim{Node: owner.Node, SubstituteFor: owner.SubstituteFor}
+	}
+	return claims
+}
+
 // listCurrentClaims returns the partition's owners. A substitute that may no longer defer its
 // backfill becomes an ordinary owner.
 func listCurrentClaims(placementMap *ring.Map, partition *ring.Partition) []ring.Claim {
-	claims := make([]ring.Claim, len(partition.Owners))
-	for position, owner := range partition.Owners {
-		claims[position].Node = owner.Node
-		if owner.SubstituteFor != 0 && isBackfillDeferrable(placementMap, partition) {
-			claims[position].SubstituteFor = owner.SubstituteFor
+	claims := listUnchangedClaims(partition)
+	for position, claim := range claims {
+		if claim.SubstituteFor != 0 && !isBackfillDeferrable(placementMap, partition) {
+			claims[position].SubstituteFor = 0
 		}
 	}
 	return claims
@@ -100,7 +114,13 @@ func listCurrentClaims(placementMap *ring.Map, partition *ring.Partition) []ring
 // replaceOwners returns the partition's claims without the owners for which mustReplace holds, as
 // far as there are candidates. The replacement of a member is a substitute.
 func (o *ownerSelector) replaceOwners(partition *ring.Partition, mustReplace func(*ring.Node) bool) []ring.Claim {
-	claims := listCurrentClaims(o.placementMap, partition)
+	return o.replaceClaims(listCurrentClaims(o.placementMap, partition), mustReplace, (*ring.Node).IsMember)
+}
+
+// replaceClaims edits claims. The replacement of a node for which getsSubstitute holds is a substitute.
+func (o *ownerSelector) replaceClaims(
+	claims []ring.Claim, mustReplace, getsSubstitute func(*ring.Node) bool,
+) []ring.Claim {
 	for position, claim := range claims {
 		node := o.placementMap.GetNode(claim.Node)
 		if !mustReplace(node) {
@@ -110,7 +130,7 @@ func (o *ownerSelector) replaceOwners(partition *ring.Partition, mustReplace fun
 		if replacement == nil {
 			break
 		}
-		if claim.SubstituteFor == 0 && node.IsMember() {
+		if claim.SubstituteFor == 0 && getsSubstitute(node) {
 			claims[position].SubstituteFor = node.ID
 		}
 		claims[position].Node = replacement.ID

@@ -47,7 +47,7 @@ func (c *Controller) PreviewChange(view View, change *ring.Change) (*statusapi.P
 		MovedBytes: s.sumBytes(usage, s.plannedCopies), Nodes: []statusapi.NodePreview{},
 	}
 	if replicaCount > view.Map.GetTargetReplicaCount() {
-		preview.Shortage = explainReplicaShortage(placementMap, balance, fleet)
+		preview.Shortage = s.explainReplicaShortage(fleet, usage)
 	}
 	for node := range placementMap.Nodes() {
 		if before, after := s.nodes[node.ID].owned, vnodesAfter[node.ID]; before != after {

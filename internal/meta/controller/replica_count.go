@@ -42,9 +42,10 @@ func (s *placementSummary) planReplicaIncrease(log *LogView) *ring.Change {
 	return &ring.Change{FinishReplicaIncrease: target}
 }
 
-// explainReplicaShortage returns why the hosts or the disks do not suffice for the replica count of placementMap,
-// or "". balance belongs to its plan.
-func explainReplicaShortage(placementMap *ring.Map, balance planner.Balance, fleet fleetReport) string {
+// explainReplicaShortage returns why the hosts or the disks do not suffice for the replica count of the summary's
+// map, or "".
+func (s *placementSummary) explainReplicaShortage(fleet fleetReport, usage planner.Usage) string {
+	placementMap, budget := s.placementMap, newSpaceBudget(s, fleet, usage)
 	target, members := placementMap.GetTargetReplicaCount(), planner.ListMembers(placementMap)
 	hosts := map[ring.DomainID]bool{}
 	for _, node := range members {
@@ -55,14 +56,13 @@ func explainReplicaShortage(placementMap *ring.Map, balance planner.Balance, fle
 			len(hosts), target)
 	}
 	for _, node := range members {
-		report, plannedBytes := fleet.observations[node.ID].report, balance.Nodes[node.ID].Bytes
+		report, disk := fleet.observations[node.ID].report, budget.disks[node.ID]
 		if report.CapacityBytes == 0 {
 			return fmt.Sprintf("%s has not reported its free space to the leader", node.Name)
 		}
-		limit := min(report.BlobBytes+report.FreeBytes, int64((1-minNodeFreeFraction)*float64(report.CapacityBytes)))
-		if plannedBytes > limit {
-			return fmt.Sprintf("with %d replicas %s would store %s, and it has room for %s",
-				target, node.Name, humanize.IBytes(uint64(plannedBytes)), humanize.IBytes(uint64(limit)))
+		if spareBytes := max(0, disk.getSpareBytes(minNodeFreeFraction)); disk.plannedBytes > spareBytes {
+			return fmt.Sprintf("with %d replicas %s would receive %s, and it has room for %s",
+				target, node.Name, humanize.IBytes(uint64(disk.plannedBytes)), humanize.IBytes(uint64(spareBytes)))
 		}
 	}
 	return ""

@@ -94,7 +94,7 @@ func TestLogNodesFollowTheReplicaCount(t *testing.T) {
 
 func TestPreviewNamesAShortageOfHostsOrSpace(t *testing.T) {
 	for cause, testCase := range map[string]struct{ hostCount, capacityVnodes int }{
-		"^$": {4, 150}, "on 3 hosts": {3, 150}, "would store 128 GiB, and it has room for 126 GiB": {4, 140},
+		"^$": {4, 150}, "on 3 hosts": {3, 150}, "would receive 3[23] GiB, and it has room for 30 GiB": {4, 140},
 	} {
 		registrations := newRackedRegistrations(8, 1)
 		for index := range registrations {

@@ -42,10 +42,17 @@ func isNearlyFull(node statusapi.DataNodeStatus) bool {
 		float64(node.FreeBytes) < minNodeFreeFraction*float64(node.CapacityBytes)
 }
 
-func adviseOnSpace(status *statusapi.Status) []statusapi.Advice {
+func adviseOnSpace(status *statusapi.Status) (all []statusapi.Advice) {
+	if count := status.Movement.SpaceWaitCount; count > 0 {
+		all = append(all, statusapi.Advice{
+			Problem: fmt.Sprintf("%d partitions are not repaired or moved, because their copies would take the last "+
+				"%.0f%% of a disk, which is kept for uploads", count, 100*minNodeFreeFraction),
+			Remedy: "start the data nodes that are down, add data nodes, or delete objects", DelaysMoves: true,
+		})
+	}
 	space := status.Space
 	if float64(space.FreeBytes) >= minFreeFraction*float64(space.UsableBytes) {
-		return nil
+		return all
 	}
 	advice := statusapi.Advice{
 		Problem: fmt.Sprintf("the usable space is %.0f%% full", space.GetUsedPercent()), Remedy: "add data nodes",
@@ -53,5 +60,5 @@ func adviseOnSpace(status *statusapi.Status) []statusapi.Advice {
 	if space.UnusableBytes > space.FreeBytes {
 		advice.Remedy += " to the smaller zones, racks or hosts, or in a new one"
 	}
-	return []statusapi.Advice{advice}
+	return append(all, advice)
 }

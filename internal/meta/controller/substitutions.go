@@ -27,6 +27,7 @@ type substitution struct {
 }
 
 // listSubstitutions returns the moves that keep enough partitions writable, or nil. It needs no plan.
+// They begin no copy, even for a dead owner, because only the dispatcher knows whether one fits.
 func listSubstitutions(placementMap *ring.Map) []ring.Move {
 	s := substitution{ownerSelector: newOwnerSelector(placementMap)}
 	if len(s.candidates) < placementMap.GetReplicaCount() || !s.classifyPartitions() {
@@ -41,7 +42,7 @@ func listSubstitutions(placementMap *ring.Map) []ring.Move {
 			s.candidates = drawNodes(candidates, substituteSampleSize, random)
 		}
 		// While the replica count changes, the partition may have more owners than there are nodes that can store.
-		claims := slices.DeleteFunc(s.replaceOwners(partition, cannotStore),
+		claims := slices.DeleteFunc(s.replaceClaims(listUnchangedClaims(partition), cannotStore, cannotStore),
 			func(claim ring.Claim) bool { return cannotStore(placementMap.GetNode(claim.Node)) })
 		moves = append(moves, newMove(partition, claims))
 	}
