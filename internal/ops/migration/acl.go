@@ -11,6 +11,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
+const publicGrant = "READ to AllUsers"
+
 // compareACLs describes a grant to a group that only the target has, or returns an empty string. No listing
 // shows a change of an ACL, so the result must not be cached.
 func (c *checker) compareACLs(ctx context.Context, key string) (reason string, err error) {
@@ -24,7 +26,7 @@ func (c *checker) compareACLs(ctx context.Context, key string) (reason string, e
 	}
 	for _, grant := range targetGrants {
 		isGranted := slices.Contains(sourceGrants, grant)
-		if grant == "READ to AllUsers" {
+		if grant == publicGrant {
 			if isGranted, err = c.isPublicAtSource(ctx, key, isGranted); err != nil {
 				return "", err
 			}

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"photostore/internal/base/pebblelog"
+	"photostore/internal/ops/remotepolicy"
 )
 
 var databaseLogger = pebblelog.Logger{Target: slog.New(slog.DiscardHandler), Database: "migration"}
@@ -49,10 +50,10 @@ type Report struct {
 type checker struct {
 	Options
 	// equalObjects maps a key to the digest of the listed entries with which it was found equal.
-	equalObjects     *pebble.DB
-	readSourcePolicy func() ([]policyStatement, error)
-	mutex            sync.Mutex
-	report           Report
+	equalObjects                       *pebble.DB
+	readSourcePolicy, readTargetPolicy func() (remotepolicy.Policy, error)
+	mutex                              sync.Mutex
+	report                             Report
 	// hasDistinctEntries means that the two listings give some key different times or ETags.
 	hasDistinctEntries bool
 }
@@ -69,7 +70,8 @@ func Check(ctx context.Context, options Options) (_ Report, err error) {
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(options.Concurrency + 1)
-	c.readSourcePolicy = sync.OnceValues(func() ([]policyStatement, error) { return c.Source.readPolicy(groupCtx) })
+	c.readSourcePolicy = sync.OnceValues(func() (remotepolicy.Policy, error) { return c.Source.readPolicy(groupCtx) })
+	c.readTargetPolicy = sync.OnceValues(func() (remotepolicy.Policy, error) { return c.Target.readPolicy(groupCtx) })
 	listings := [2]*listing{c.Source.openListing(c.Source.prefix), c.Target.openListing(c.Target.prefix)}
 	group.Go(func() error {
 		for key := range c.UnlistedKeys {
@@ -118,6 +120,9 @@ func (c *checker) checkKey(ctx context.Context, source, target *entry) (err erro
 	default:
 		if reason, err = c.compareObjects(ctx, source, target); reason == "" && err == nil {
 			reason, err = c.compareACLs(ctx, source.key)
+		}
+		if reason == "" && err == nil {
+			reason, err = c.comparePolicies(ctx, source.key)
 		}
 		if errors.Is(err, errChanged) {
 			reason = err.Error()

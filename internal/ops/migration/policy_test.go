@@ -22,6 +22,8 @@ func openMockRemote(t *testing.T, serverName, grants, policy string) *Remote {
 			fmt.Fprintf(writer, "<Result><Contents><Key>photo</Key><ETag>%s</ETag></Contents></Result>", request.Host)
 		case query.Has("acl"):
 			fmt.Fprintf(writer, "<Result><AccessControlList>%s</AccessControlList></Result>", grants)
+		case query.Has("policy") && policy == "":
+			writer.WriteHeader(http.StatusNotFound)
 		case query.Has("policy"):
 			fmt.Fprint(writer, policy)
 		case policy == unconditionalDenyPolicy && request.Header.Get("Authorization") == "":
@@ -122,13 +124,36 @@ func TestConditionalAllowDoesNotRestrictAnUnconditionalOne(t *testing.T) {
 	}
 }
 
-func TestQuestionMarkMayMatchAByteOrACharacter(t *testing.T) {
-	for _, text := range []string{"?.jpg", "??.jpg"} {
-		patterns := make([]wildcardPattern, 1)
-		require.NoError(t, patterns[0].UnmarshalText([]byte(text)))
-		require.True(t, mayMatch(patterns, "ä.jpg"), text)
-		require.False(t, mayMatch(patterns, ".jpg"), text)
-		require.False(t, matchesExactly(patterns, "ä.jpg"), text)
-		require.True(t, matchesExactly(patterns, strings.ReplaceAll(text, "?", "a")), text)
+func TestPolicyOfTheTargetMustPublishNoPrivateObject(t *testing.T) {
+	const (
+		allow    = `{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::photos/p*"`
+		public   = allow + `}`
+		referred = allow + `, "Condition": {"StringLike": {"aws:Referer": "https://example.com/*"}}}`
+		deny     = `{"Effect": "Deny", "Principal": "*", "Condition": {"IpAddress": {"aws:SourceIp": "192.0.2.1"}}}`
+		grant    = "<Grant><Grantee><URI>global/AllUsers</URI></Grantee><Permission>READ</Permission></Grant>"
+	)
+	for _, test := range []struct {
+		sourceGrants, source, target string
+		expectedCount                int64
+	}{
+		{"", "", public, 1},
+		{"", "", referred, 1},
+		{"", "", public + "," + deny, 1},
+		{"", referred, public, 1},
+		{"", public + "," + deny, public, 1},
+		{"", "", strings.Replace(public, `"Principal": "*"`, `"NotPrincipal": {"AWS": "a"}`, 1), 1},
+		{"", "", strings.Replace(public, "/p*", "/other/*", 1), 0},
+		{"", "", strings.Replace(public, `"*"`, `{"AWS": "arn:aws:iam::123456789012:root"}`, 1), 0},
+		{grant, "", public, 0},
+		{"", public, public, 0},
+		{"", public, referred, 0},
+		{"", referred, referred, 0},
+		{"", public + "," + deny, public + "," + deny, 0},
+	} {
+		report := runMockCheck(t, Options{
+			Source: openMockRemote(t, "", test.sourceGrants, `{"Statement": [`+test.source+`]}`),
+			Target: openMockRemote(t, "", "", `{"Statement": [`+test.target+`]}`),
+		})
+		require.Equal(t, test.expectedCount, report.DifferentCount, test)
 	}
 }
