@@ -26,7 +26,7 @@ The price is that a killed gateway loses the lines of about its last 10 ms. "log
 
 ## Further cases and limits
 
-- If they apply, a line also has `session`, `version`, `copy_source`, `acl`, `lock`, `error` and `forwarded_for`. The `effect` of a delete is `marker_added`, `marker_removed`, `none`, or the permanent `version_destroyed` or `null_version_replaced`.
+- If they apply, a line also has `session`, `version`, `copy_source`, `acl`, `lock`, `error` and `forwarded_for`, which is the client that the gateway's `--trusted-proxy` names. A gateway without that list logs the header as `unverified_forwarded_for`. The `effect` of a delete is `marker_added`, `marker_removed`, `none`, or the permanent `version_destroyed` or `null_version_replaced`.
   The keys that a DeleteObjects refused share one line, with their `key_count`.
 - No request waits for the log, so it can be incomplete. If its destination stalls, the gateway buffers 16 MiB and then drops lines, which fires `PhotostoreRequestLogDropsLines`.
   A killed gateway loses about 10 ms of lines, and its log then lacks the line `log closed`. Lifecycle expiry and requests that are refused unread are not logged.

@@ -60,5 +60,5 @@ escape its fields, so two different requests can have the same signature. The ga
 
 - A presigned listing gets 403. So do GetObjectAttributes and requests for a bucket's encryption, ownership, policy status or public access block.
 - A request gets 400 if a signed value contains a line break or text such as `&versionId=`, or if its `response-*` parameters are repeated, unknown, empty or ambiguously quoted.
-- A presigned URL gets 400 if it has both user metadata and tags, or if it combines a file name with overrides that the name could have injected, such as the type `text/html`.
+- A presigned URL gets 400 if it has user metadata together with tags or a lock, or if it combines a file name with overrides that the name could have injected, such as the type `text/html`.
   The form `attachment; filename="NAME"` may be combined with any type.

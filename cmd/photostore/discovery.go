@@ -37,14 +37,18 @@ func (c *discoveryCommand) Run(ctx context.Context) error {
 	} else if err := printJSON(map[string]string{"url": targetsURL}); err != nil {
 		return err
 	}
-	mux := http.NewServeMux()
-	mux.Handle("GET /targets", &discovery.Handler{ReadStatus: func(ctx context.Context) (*statusapi.Status, error) {
+	handler := &discovery.Handler{ReadStatus: func(ctx context.Context) (*statusapi.Status, error) {
 		status, err := requestStatus(ctx, client)
 		if err != nil {
 			// Prometheus logs only the status code.
 			fmt.Fprintln(os.Stderr, "cannot list the targets:", err)
 		}
 		return status, err
-	}})
+	}}
+	if listener.Addr().(*net.TCPAddr).IP.IsLoopback() { // Any peer can read the targets.
+		handler.GetToken = func() string { return client.GetTransport().GetCredentials().DeriveMetricsTokens()[0] }
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /targets", handler)
 	return serveHTTP(ctx, listener, mux)
 }

@@ -66,7 +66,7 @@ func (f *nodeFlags) runNode(secret secretFlags, nameSuffix string, run func(node
 	if node.credentials.IsReadOnly() {
 		return fmt.Errorf("%s holds a read-only credential, and a node needs the cluster secret", secret.SecretFile)
 	}
-	node.telemetry, err = telemetry.Start(f.MonitorListen, f.Pprof)
+	node.telemetry, err = telemetry.Start(f.MonitorListen, f.Pprof, node.credentials.DeriveMetricsTokens)
 	if err != nil {
 		return err
 	}
@@ -172,6 +172,7 @@ type gatewayCommand struct {
 	TLSKey         string        `name:"tls-key" type:"existingfile" placeholder:"FILE" help:"PEM private key."`
 	Domain         string        `placeholder:"NAME,..." help:"Host names of the S3 endpoint. BUCKET.NAME then addresses a bucket."`
 	TrustedProxy   []network     `env:"PHOTOSTORE_TRUSTED_PROXY" placeholder:"CIDR" help:"Addresses or networks of the load balancers whose X-Forwarded-For and X-Forwarded-Proto are trusted. Once one is listed, those of other peers are ignored."`
+	RefuseV2URLs   bool          `name:"refuse-v2-urls" help:"Refuse presigned URLs with Signature Version 2, in which a user's text can become a further field. boto3 makes such URLs unless it has signature_version=s3v4."`
 	Memory         byteSize      `default:"${default_gateway_memory}" help:"Memory of the process. It sets the defaults of the next three flags, which add to it or subtract from it."`
 	CacheSize      *byteSize     `placeholder:"SIZE" help:"Size of the blob cache. 0 turns it off. The default is a quarter of --memory."`
 	TransferMemory byteSize      `placeholder:"SIZE" help:"Memory for blobs in transfer. The default is a quarter of --memory."`
@@ -220,7 +221,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 			TLSListenAddress: c.TLSListen, TLSCertificateFile: c.TLSCertificate, TLSKeyFile: c.TLSKey,
 			MetaAddresses: c.Meta, Credentials: node.credentials, MonitorAddress: node.getMonitorAddress(c.Meta...),
 			Memory: budget, SpoolDirectory: c.SpoolDir, SpoolBytes: int64(c.SpoolSize),
-			MaxRequests: c.MaxRequests, DrainDelay: c.DrainDelay,
+			MaxRequests: c.MaxRequests, DrainDelay: c.DrainDelay, RefusesVersion2URLs: c.RefuseV2URLs,
 			Logger: node.logger, Metrics: node.telemetry.Registry, SetReadinessCheck: node.telemetry.SetReadinessCheck,
 		})
 	})

@@ -62,6 +62,8 @@ type Config struct {
 	Domain string
 	// TrustedProxies has the networks whose X-Forwarded-For and X-Forwarded-Proto are trusted.
 	TrustedProxies []netip.Prefix
+	// RefusesVersion2URLs is that of sigv4.Verifier.
+	RefusesVersion2URLs bool
 
 	// RequestLog receives a JSON line for every mutation and, if LogsReads is set, every other request.
 	RequestLog io.Writer

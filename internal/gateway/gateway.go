@@ -72,7 +72,7 @@ func Run(ctx context.Context, config Config) error {
 	handler := s3.NewHandler(s3.Config{
 		Index: index, Objects: store, Domain: config.Domain, RequestLog: requestLog, LogsReads: config.LogsReads,
 		RecordRefusals: s3Server.metrics.newRefusalRecorder("index"), Logger: config.Logger, Metrics: config.Metrics,
-		TrustedProxies: config.TrustedProxies, Limiter: limiter,
+		TrustedProxies: config.TrustedProxies, RefusesVersion2URLs: config.RefusesVersion2URLs, Limiter: limiter,
 	})
 	s3Server.handler, s3Server.reportSchedulingDelay = handler, metadata.SetSchedulingDelay
 	s3Server.congestion.measureLoss = metadata.GetTransport().MeasureLoss

@@ -13,6 +13,11 @@ a file name a type that can run scripts. Requiring quotation marks is not enough
 **Still open.** A line break can add further metadata, and an unquoted name a passive type or a version ID. Refusing those would refuse every
 boto3 URL with two metadata fields, or with a file name and a type, because Version 2 is its default.
 
+`gateway --refuse-v2-urls` refuses all such URLs, and is off by default for the same reason.
+
+Object Lock later added headers that sort after `x-amz-meta-`, so a caption could lock its object for ever. A review of the known bugs found that, and a lock
+beside metadata is now refused like tags.
+
 **Cost.** Honest URLs with those combinations get 400 and need Version 4.
 
-**Test.** `TestAPI/Version2URLGainsNoPageOrTagFromUserText` in `test/s3api`. `TestKnownBugLimitsOfSignatures` shows the rest.
+**Test.** `TestAPI/Version2URLGainsNoPageOrTagFromUserText` in `test/s3api`. `TestDocumentedLimitsOfSignatures` shows the rest, and `TestVerifiesVersion2Examples` covers the flag.

@@ -14,11 +14,13 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/base/telemetry"
+	"photostore/internal/cluster/rpc"
 	"photostore/test/harness"
 )
 
 // discoverTargets returns the address that promtool finds for each node name.
-func discoverTargets(t *testing.T, configurationPath string) map[string]string {
+func discoverTargets(t *testing.T, configurationPath, token string) map[string]string {
 	output := harness.RequireSuccess(t, harness.NewCommand(t, nil,
 		"promtool", "check", "service-discovery", "--timeout=1s", configurationPath, "photostore"))
 	var targets []struct{ Labels map[string]string }
@@ -26,6 +28,7 @@ func discoverTargets(t *testing.T, configurationPath string) map[string]string {
 	addresses := map[string]string{}
 	for _, target := range targets {
 		addresses[target.Labels["node_name"]] = target.Labels["instance"]
+		require.Equal(t, token, target.Labels["__param_"+telemetry.TokenParameter])
 	}
 	return addresses
 }
@@ -41,13 +44,15 @@ func startDiscovery(t *testing.T, cluster *harness.Cluster) (waitForAllTargets f
 	configuration := strings.Replace(readText(t, prometheusPath), "http://127.0.0.1:8002/targets", url, 1)
 	require.Contains(t, configuration, url)
 	require.NoError(t, os.WriteFile(configurationPath, []byte(configuration), 0o600))
-	expected := map[string]string{}
+	credentials, err := rpc.LoadCredentials(cluster.Dev.GetSecretPath())
+	require.NoError(t, err)
+	token, expected := credentials.DeriveMetricsTokens()[0], map[string]string{}
 	for _, node := range cluster.GetLayout().Nodes {
 		expected[node.Name] = node.MonitorAddress
 	}
 	return func() {
 		harness.WaitUntil(t, func() error {
-			if found := discoverTargets(t, configurationPath); !maps.Equal(found, expected) {
+			if found := discoverTargets(t, configurationPath, token); !maps.Equal(found, expected) {
 				return fmt.Errorf("promtool finds %v, expected %v", found, expected)
 			}
 			return nil

@@ -44,6 +44,7 @@ func (c client) TestVersion2URLGainsNoPageOrTagFromUserText(_ *testing.T) {
 	c.sendSplitFileName(`attachment; filename="a.html"&response-content-type=text/html`).expectBody("key")
 	c.sendSplitFileName(`inline; filename=a.pdf&response-content-type=application/pdf`).expectBody("key")
 	c.sendSplitCaption(field{"x-amz-tagging", "plan=paid"}).expectError(400, "InvalidArgument")
+	c.sendSplitCaption(field{"x-amz-object-lock-legal-hold", "ON"}).expectError(400, "InvalidArgument")
 }
 
 func (c client) TestProxyMayRemoveSignedExpectHeader(t *testing.T) {

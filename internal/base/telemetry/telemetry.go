@@ -35,8 +35,9 @@ type Server struct {
 }
 
 // Start listens on address. It also serves /debug/pprof/ if the address is a loopback address or
-// enableProfiles is set, since profiles are expensive and unauthenticated.
-func Start(address string, enableProfiles bool) (*Server, error) {
+// enableProfiles is set, since profiles are expensive and unauthenticated. On any other address, /metrics names
+// buckets and access keys only to a request with one of getTokens, which returns at least one.
+func Start(address string, enableProfiles bool, getTokens func() []string) (*Server, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("listen for monitoring requests: %w", err)
@@ -47,10 +48,14 @@ func Start(address string, enableProfiles bool) (*Server, error) {
 	s.SetReadinessCheck(func() error { return errors.New("the node is starting") })
 
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	isLoopback, metrics := listener.Addr().(*net.TCPAddr).IP.IsLoopback(), newMetricsHandler(s.Registry)
+	if !isLoopback {
+		metrics = requireTokenForNames(metrics, s.Registry, getTokens)
+	}
+	mux.Handle("GET /metrics", metrics)
 	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "live") })
 	mux.HandleFunc("GET /readyz", s.serveReadiness)
-	if enableProfiles || listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+	if enableProfiles || isLoopback {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
@@ -60,6 +65,10 @@ func Start(address string, enableProfiles bool) (*Server, error) {
 	}
 	go func() { _ = s.server.Serve(listener) }() // Serve retries temporary errors, and ends with Close.
 	return s, nil
+}
+
+func newMetricsHandler(gatherer prometheus.Gatherer) http.Handler {
+	return promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
 }
 
 // SetReadinessCheck makes /readyz answer 200 while check returns nil, and otherwise 503 with the error.

@@ -12,7 +12,7 @@ import (
 )
 
 func TestReadinessFollowsTheCheck(t *testing.T) {
-	server, err := Start("127.0.0.1:0", false)
+	server, err := Start("127.0.0.1:0", false, nil)
 	require.NoError(t, err)
 	defer server.Close()
 	handler := server.server.Handler.ServeHTTP
@@ -32,7 +32,7 @@ func TestProfilesNeedLoopbackOrTheFlag(t *testing.T) {
 		enableProfiles bool
 		expectedStatus int
 	}{{"127.0.0.1:0", false, http.StatusOK}, {":0", false, http.StatusNotFound}, {":0", true, http.StatusOK}} {
-		server, err := Start(test.address, test.enableProfiles)
+		server, err := Start(test.address, test.enableProfiles, nil)
 		require.NoError(t, err)
 		require.HTTPStatusCode(t, server.server.Handler.ServeHTTP,
 			http.MethodGet, "/debug/pprof/", nil, test.expectedStatus)
@@ -41,7 +41,7 @@ func TestProfilesNeedLoopbackOrTheFlag(t *testing.T) {
 }
 
 func TestConnectionWithAMissingBodyIsClosed(t *testing.T) {
-	server, err := Start("127.0.0.1:0", false)
+	server, err := Start("127.0.0.1:0", false, nil)
 	require.NoError(t, err)
 	defer server.Close()
 	client, err := net.Dial("tcp", server.Address.String())

@@ -29,11 +29,28 @@ func (c *Client) checkFirstState(state *indexquery.State) error {
 	}
 	reports, _, err := c.probeSeeds(context.Background(), state)
 	if err == nil {
-		err = c.checkMemberList(state, reports)
+		err = cmp.Or(c.checkSilentSeeds(state, reports), c.checkMemberList(state, reports))
 	}
 	// A concurrent read may have set the cluster meanwhile.
 	known := indexquery.State{Cluster: c.GetState().Cluster}
 	return cmp.Or(err, checkSuccession(&known, state))
+}
+
+// checkSilentSeeds returns an error if most entries of Config.Addresses are silent and no members of the group of
+// state, unless an ID is configured. They may be its former members, or the members of the cluster that was meant.
+func (c *Client) checkSilentSeeds(state *indexquery.State, reports []wire.MemberReport) error {
+	silentCount := 0
+	for _, report := range reports {
+		if report.Group == 0 && report.ID == 0 {
+			silentCount++
+		}
+	}
+	if 2*silentCount <= len(c.router.seeds) || c.transport.GetCredentials().HasCluster() {
+		return nil
+	}
+	return model.Errorf(model.CodeUnavailable, "%d of the %d entries of --meta do not answer and are no members of "+
+		"cluster %s at %v, which may be another cluster; correct --meta, or set PHOTOSTORE_CLUSTER_ID or --cluster-id",
+		silentCount, len(c.router.seeds), state.Cluster.FormatHex(), state.Members)
 }
 
 // checkNotSuperseded returns an error if a member of the group of state now belongs to a restored group. The other

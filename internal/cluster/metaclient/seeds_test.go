@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -45,11 +46,12 @@ func TestSeedsOfTwoGroupsAreRefused(t *testing.T) {
 	require.ErrorContains(t, queryGroup(startMember(1), startMember(1), startMember(2)), "two metadata groups")
 }
 
-// startClientWithStaleSeed returns a client with one entry of group 2, and two of group 1 that wait for isStarted.
-func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool, cluster model.ClusterID) *Client {
+// startClientWithStaleSeed returns a client with one entry of group 2, and silentCount of group 1 that wait for
+// isStarted.
+func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool, cluster model.ClusterID, silentCount int) *Client {
 	credentials := rpctest.NewCredentials(t)
 	var addresses []string
-	for _, group := range []uint64{1, 1, 2} {
+	for _, group := range append(slices.Repeat([]uint64{1}, silentCount), 2) {
 		checkStarted := func() error {
 			if group == 1 && !isStarted.Load() {
 				return model.Errorf(model.CodeUnavailable, "not started")
@@ -79,7 +81,7 @@ func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool, cluster mode
 func TestGroupIsRefusedOnceSilentSeedsAnswerForAnother(t *testing.T) {
 	t.Parallel()
 	var isStarted atomic.Bool
-	client := startClientWithStaleSeed(t, &isStarted, 0)
+	client := startClientWithStaleSeed(t, &isStarted, 0, 1)
 	_, state, err := client.QueryAll(t.Context(), nil)
 	require.NoError(t, err)
 	isStarted.Store(true)
@@ -93,17 +95,18 @@ func TestGroupIsRefusedOnceSilentSeedsAnswerForAnother(t *testing.T) {
 }
 
 // Without the ID, the client cannot tell this from a list in which two of three members have been replaced.
-func TestConfiguredIDRefusesAStaleSeedWhileTheOthersAreDown(t *testing.T) {
+func TestOnlyTheConfiguredIDAdmitsAGroupWhileMostSeedsAreSilent(t *testing.T) {
 	t.Parallel()
 	var isStarted atomic.Bool
-	client := startClientWithStaleSeed(t, &isStarted, 1)
-	_, _, err := client.QueryAll(t.Context(), nil)
-	require.Error(t, err)
-	require.Zero(t, client.GetState().Cluster)
-
-	_, state, err := startClientWithStaleSeed(t, &isStarted, 0).QueryAll(t.Context(), nil)
+	for _, cluster := range []model.ClusterID{0, 1} {
+		client := startClientWithStaleSeed(t, &isStarted, cluster, 2)
+		_, _, err := client.QueryAll(t.Context(), nil)
+		require.Error(t, err)
+		require.Zero(t, client.GetState().Cluster)
+	}
+	_, state, err := startClientWithStaleSeed(t, &isStarted, 2, 2).QueryAll(t.Context(), nil)
 	require.NoError(t, err)
-	require.EqualValues(t, 2, state.Cluster, "the documented limit without an ID")
+	require.EqualValues(t, 2, state.Cluster)
 }
 
 // The members of the replaced group are not fenced, as if they could not reach the restored one.

@@ -219,3 +219,6 @@ func (c *Client) checkConnections() {
 		connection.checkLiveness()
 	}
 }
+
+// GetCredentials returns the argument of NewClient.
+func (c *Client) GetCredentials() *Credentials { return c.credentials }

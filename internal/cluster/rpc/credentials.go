@@ -2,8 +2,10 @@ package rpc
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net"
@@ -41,6 +43,9 @@ func (c *Credentials) ForCluster(cluster model.ClusterID) *Credentials {
 	return &limited
 }
 
+// HasCluster reports whether ForCluster has named a cluster.
+func (c *Credentials) HasCluster() bool { return c.cluster != 0 }
+
 // CheckCluster returns an error if ForCluster has named another cluster. Zero, as on an empty node, passes.
 func (c *Credentials) CheckCluster(cluster model.ClusterID) error {
 	if c.cluster == 0 || cluster == 0 || cluster == c.cluster {
@@ -67,6 +72,16 @@ func (c *Credentials) DeriveReadOnly() (texts []string) {
 		texts = append(texts, secret.formatReadOnly())
 	}
 	return texts
+}
+
+// DeriveMetricsTokens returns one token for each secret, with which a scraper reads the names in the metrics. A
+// read-only credential gives the same token as its secret.
+func (c *Credentials) DeriveMetricsTokens() (tokens []string) {
+	for _, readOnly := range c.DeriveReadOnly() {
+		digest := sha256.Sum256([]byte("photostore metrics token " + readOnly))
+		tokens = append(tokens, hex.EncodeToString(digest[:16]))
+	}
+	return tokens
 }
 
 // LoadCredentials reads a cluster secret file. See NewCredentials for its format.

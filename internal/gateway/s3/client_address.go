@@ -9,6 +9,9 @@ import (
 	"strings"
 )
 
+// maxLoggedAddressesSize bounds X-Forwarded-For, which every line of DeleteObjects repeats.
+const maxLoggedAddressesSize = 128
+
 // proxyList has the networks whose X-Forwarded-For and X-Forwarded-Proto are trusted.
 type proxyList []netip.Prefix
 
@@ -52,6 +55,26 @@ func (l proxyList) findClient(request *http.Request) (address netip.Addr, isSecu
 		}
 	}
 	return address, isSecure
+}
+
+// describeForwarding returns a field of the request log, whose value may be empty. Only an address that trusted proxies
+// vouch for is forwarded_for. Without a list, the printable end of the header is logged as a claim.
+func (l proxyList) describeForwarding(request *http.Request) (field, value string) {
+	addresses := request.Header.Get("X-Forwarded-For")
+	if len(l) == 0 {
+		return "unverified_forwarded_for", strings.Map(func(character rune) rune {
+			if character < ' ' || character > '~' {
+				return '?'
+			}
+			return character
+		}, addresses[max(0, len(addresses)-maxLoggedAddressesSize):])
+	}
+	if addresses != "" && l.acceptsHints(request) {
+		if address, _ := l.findClient(request); address.IsValid() {
+			value = address.String()
+		}
+	}
+	return "forwarded_for", value
 }
 
 func splitHeaderList(lines []string) (elements []string) {

@@ -1,11 +1,17 @@
 package s3
 
 import (
+	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"photostore/internal/gateway/requestlog"
 )
 
 func TestOnlyTrustedProxiesNameTheClient(t *testing.T) {
@@ -46,5 +52,25 @@ func TestListedProxiesDecideWhoseAddressNamesAHost(t *testing.T) {
 	} {
 		request := &http.Request{RemoteAddr: test.peer, Header: http.Header{"X-Forwarded-For": {test.forwardedFor}}}
 		require.Equal(t, test.host, test.proxies.identifyHost(request), test)
+	}
+}
+
+func TestRequestLogNamesOnlyAClientThatATrustedProxyVouchesFor(t *testing.T) {
+	listed := []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24")}
+	for _, test := range []struct {
+		proxies        []netip.Prefix
+		peer, expected string
+	}{
+		{listed, "10.0.0.1:9", `"client":"10.0.0.1:9","forwarded_for":"192.0.2.1",`},
+		{listed, "192.0.2.9:9", `"client":"192.0.2.9:9","duration_ms"`},
+		{nil, "192.0.2.9:9", `"client":"192.0.2.9:9","unverified_forwarded_for":"198.51.100.1, 192.0.2.1",`},
+	} {
+		var output strings.Builder
+		log := requestlog.New(&output, "gateway-1", slog.New(slog.DiscardHandler), nil)
+		logged := httptest.NewRequest(http.MethodPut, "/photos/photo", nil)
+		logged.RemoteAddr, logged.Header["X-Forwarded-For"] = test.peer, []string{"198.51.100.1, 192.0.2.1"}
+		NewHandler(Config{TrustedProxies: test.proxies, RequestLog: log}).logRequest(&request{Request: logged}, time.Now(), nil)
+		log.Close()
+		require.Contains(t, output.String(), test.expected)
 	}
 }

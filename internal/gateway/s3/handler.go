@@ -61,6 +61,8 @@ type Config struct {
 	Domain string
 	// TrustedProxies has the networks whose X-Forwarded-For and X-Forwarded-Proto are trusted.
 	TrustedProxies []netip.Prefix
+	// RefusesVersion2URLs is that of sigv4.Verifier.
+	RefusesVersion2URLs bool
 	// RequestLog receives every mutation and, if LogsReads is set, every other request.
 	RequestLog *requestlog.Log
 	LogsReads  bool
@@ -102,6 +104,8 @@ type Handler struct {
 
 // NewHandler returns a Handler.
 func NewHandler(config Config) *Handler {
+	verifier := sigv4.NewVerifier()
+	verifier.RefusesVersion2URLs = config.RefusesVersion2URLs
 	return &Handler{
 		domains:        parseDomainList(config.Domain),
 		limiter:        config.Limiter,
@@ -112,7 +116,7 @@ func NewHandler(config Config) *Handler {
 		requestLog:     config.RequestLog,
 		logsReads:      config.LogsReads,
 		operations:     newOperationTable(),
-		verifier:       sigv4.NewVerifier(),
+		verifier:       verifier,
 		documents:      bodypool.New(maxDocumentMemory),
 		bodyCopyMemory: semaphore.NewWeighted(maxBodyCopyMemory),
 		listingGate:    newBulkGate("units of work for listings", maxListingCost, config.RecordRefusals),

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"log/slog"
 	"net/http"
-	"strings"
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
@@ -19,8 +18,6 @@ const (
 	maxLoggedTextSize = model.MaxKeySize
 	// maxLoggedSourceSize holds every valid x-amz-copy-source: a percent-encoded key, a bucket and a version.
 	maxLoggedSourceSize = 3*model.MaxKeySize + 512
-	// maxLoggedAddressesSize bounds X-Forwarded-For, which every line of DeleteObjects repeats.
-	maxLoggedAddressesSize = 128
 )
 
 // logSubject is the object that one line of the request log describes, and what happened to it.
@@ -44,17 +41,6 @@ func describeDeletion(command *indexcmd.DeleteObject, result indexcmd.CommandRes
 		return "null_version_replaced"
 	}
 	return "marker_added"
-}
-
-// getForwardedAddresses returns the printable ASCII of the end of X-Forwarded-For, where proxies append.
-func (r *request) getForwardedAddresses() string {
-	addresses := r.getHeader("X-Forwarded-For")
-	return strings.Map(func(character rune) rune {
-		if character < ' ' || character > '~' {
-			return '?'
-		}
-		return character
-	}, addresses[max(0, len(addresses)-maxLoggedAddressesSize):])
 }
 
 func (r *request) isMutation() bool {
@@ -102,7 +88,8 @@ func (h *Handler) logRequest(r *request, startedAt time.Time, err error) {
 	if r.Method == http.MethodPut {
 		copySource = r.getHeader(copySourceHeader)
 	}
-	duration, forwardedAddresses := time.Since(startedAt), r.getForwardedAddresses()
+	duration := time.Since(startedAt)
+	forwardedField, forwardedAddresses := h.trustedProxies.describeForwarding(r.Request)
 	for _, subject := range subjects {
 		fields := make([]slog.Attr, 0, 12)
 		addText := func(name, text string) {
@@ -136,7 +123,7 @@ func (h *Handler) logRequest(r *request, startedAt time.Time, err error) {
 			priority = requestlog.HighPriority
 		}
 		addText("client", r.RemoteAddr)
-		addText("forwarded_for", forwardedAddresses)
+		addText(forwardedField, forwardedAddresses)
 		addText("request_id", r.requestID)
 		fields = append(fields, slog.Int64("duration_ms", duration.Milliseconds()))
 		h.requestLog.AddLine(priority, r.getOperationName(), fields...)

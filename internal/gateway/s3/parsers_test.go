@@ -179,3 +179,12 @@ func FuzzHTTPTimeAgreesWithFormat(f *testing.F) {
 		require.Equal(t, instant.UTC().Format(http.TimeFormat), formatHTTPTime(instant))
 	})
 }
+
+func TestTagThatXMLCannotCarryIsRefused(t *testing.T) {
+	for _, header := range []string{"title=%EF%BF%BF", "title=%EF%BF%BE", "%EF%BF%BF=cat"} {
+		_, err := parseTagHeader(header)
+		require.ErrorContains(t, err, "printable characters", header)
+	}
+	_, err := parseTagHeader("title=%EF%BF%BD")
+	require.NoError(t, err)
+}

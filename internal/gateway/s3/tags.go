@@ -79,7 +79,7 @@ func normalizeTags(tags []model.Pair, maxCount int) ([]model.Pair, error) {
 
 func isValidTagText(text string, maxLength int) bool {
 	return utf8.ValidString(text) && utf8.RuneCountInString(text) <= maxLength &&
-		!strings.ContainsFunc(text, unicode.IsControl)
+		!strings.ContainsFunc(text, unicode.IsControl) && xmldoc.IsRepresentable(text)
 }
 
 func buildTagDocument(tags []model.Pair) *xmldoc.Builder {

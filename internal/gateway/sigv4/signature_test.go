@@ -192,6 +192,14 @@ func TestVerifiesVersion2Examples(t *testing.T) {
 		_, _, err := verifyAndRead(parseRawRequest(t, text), "johnsmith", now)
 		assert.Equal(t, expected, model.CodeOf(err), text)
 	}
+	strict := NewVerifier()
+	strict.RefusesVersion2URLs = true
+	for text, expected := range map[string]model.Code{byHeader: "", byURL: CodeAccessDenied} {
+		request := parseRawRequest(t, text)
+		signature, err := ParseRequest(request)
+		require.NoError(t, err)
+		assert.Equal(t, expected, model.CodeOf(strict.Verify(request, signature, exampleSecret, "johnsmith", now)), text)
+	}
 }
 
 func TestVerifiesPolicySignatures(t *testing.T) {

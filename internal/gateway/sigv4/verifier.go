@@ -29,6 +29,10 @@ const (
 
 // Verifier checks signatures. It is safe for concurrent use.
 type Verifier struct {
+	// RefusesVersion2URLs refuses the only signatures that a user's text can make ambiguous. It is off by default because
+	// boto3 presigns with Version 2; turn it on once no application does. See journal/bugs/version-2-field-injection.md.
+	RefusesVersion2URLs bool
+
 	// newestKey is tried first. Unlike a read lock, it makes no two cores write to one cache line.
 	newestKey atomic.Pointer[signingKey]
 	mutex     sync.RWMutex
@@ -52,6 +56,10 @@ func NewVerifier() *Verifier {
 func (v *Verifier) Verify(request *http.Request, signature *Signature, secret, hostBucket string, now time.Time) error {
 	if err := signature.checkTime(now); err != nil {
 		return err
+	}
+	if signature.IsVersion2 && signature.IsPresigned && v.RefusesVersion2URLs {
+		return model.Errorf(CodeAccessDenied,
+			"This gateway refuses URLs with Signature Version 2. Presign with %s (s3v4).", algorithmV4)
 	}
 	if signature.IsVersion2 {
 		return verifyRequestV2(request, signature, secret, hostBucket)

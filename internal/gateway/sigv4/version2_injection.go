@@ -25,6 +25,9 @@ func checkInjectionV2(header http.Header, query Query) error {
 	if hasPrefix("x-amz-meta-") && hasPrefix("x-amz-tagging") {
 		return newInjectionError("tags", "user metadata")
 	}
+	if hasPrefix("x-amz-meta-") && hasPrefix("x-amz-object-lock-") {
+		return newInjectionError("a lock", "user metadata")
+	}
 	const dispositionName = "response-content-disposition"
 	disposition := query.GetValue(dispositionName)
 	if !strings.Contains(disposition, "=") {

@@ -20,6 +20,8 @@ type targetGroup struct {
 		Zone string `json:"node_zone,omitempty"`
 		Rack string `json:"node_rack,omitempty"`
 		Host string `json:"node_host,omitempty"`
+		// Prometheus sends Token as telemetry.TokenParameter, and stores it in no series.
+		Token string `json:"__param_token,omitempty"`
 	} `json:"labels"`
 }
 
@@ -58,6 +60,8 @@ func listNodes(status *statusapi.Status) (nodes []node) {
 type Handler struct {
 	// ReadStatus returns a leader's status, or an error.
 	ReadStatus func(context.Context) (*statusapi.Status, error)
+	// GetToken, unless nil, returns the token with which the nodes name buckets and access keys.
+	GetToken func() string
 
 	// mutex guards previous, and is held while a status is read.
 	mutex sync.Mutex
@@ -103,6 +107,9 @@ func (h *Handler) updateTargets(ctx context.Context) ([]targetGroup, error) {
 		group.Labels.Name, group.Labels.Role = target.name, target.role
 		group.Labels.Zone, group.Labels.Rack = target.labels.Zone, target.labels.Rack
 		group.Labels.Host = target.labels.Host
+		if h.GetToken != nil {
+			group.Labels.Token = h.GetToken()
+		}
 		groups = append(groups, group)
 	}
 	return groups, nil

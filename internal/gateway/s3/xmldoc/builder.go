@@ -90,12 +90,16 @@ func (b *Builder) AddOptionalText(name, text string) {
 
 // AddRepresentableText appends an element unless text has a character that XML 1.0 cannot carry.
 func (b *Builder) AddRepresentableText(name, text string) {
-	isForbidden := func(c rune) bool {
-		return (c < ' ' && c != '\t' && c != '\n' && c != '\r') || c == 0xfffe || c == 0xffff
-	}
-	if !strings.ContainsFunc(text, isForbidden) {
+	if IsRepresentable(text) {
 		b.AddText(name, text)
 	}
+}
+
+// IsRepresentable reports whether XML 1.0 can carry every character of text, which is valid UTF-8.
+func IsRepresentable(text string) bool {
+	return !strings.ContainsFunc(text, func(c rune) bool {
+		return (c < ' ' && c != '\t' && c != '\n' && c != '\r') || c == 0xfffe || c == 0xffff
+	})
 }
 
 // isPlainByte marks the ASCII characters that need no escaping.
