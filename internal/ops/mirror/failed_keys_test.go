@@ -130,7 +130,7 @@ func TestDeleteFreesAFullDestinationBehindWaitingUploads(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s, m, stop := startMockMirror(t, 0)
 			defer stop()
-			s.changeAndWait("obsolete", "content")
+			s.changeAndWait("obsolete", "obsolete content")
 			s.runLocked(func() { s.interceptRequest = s.refuseUploadBesideObsoleteObject })
 			for index := range m.Concurrency + queuedCount {
 				s.changeSource(fmt.Sprint("photo-", index), "content")

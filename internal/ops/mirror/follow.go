@@ -82,6 +82,7 @@ func (m *mirror) prepareBuckets(ctx context.Context) error {
 		for name, bucket := range s.Buckets {
 			if bucket.Target != m.formatTarget(name) {
 				u.deleteCopiedKeys(name)
+				u.editRecentCopies(name, func([]recentCopy) []recentCopy { return nil })
 			}
 		}
 		maps.DeleteFunc(s.Buckets, func(name string, _ bucketState) bool { return m.Buckets[name] == "" })
@@ -234,6 +235,7 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, getRequestT
 			mayHaveReturned[name] = mayHaveReturned[name] || !changed.IsPlainDelete
 		}
 		for _, added := range tasks {
+			added.IsPlainDelete = !mayHaveReturned[added.Name]
 			u.addTask(laneChanges, 0, *added)
 			u.restartDeletionDelay(added.Name, mayHaveReturned[added.Name])
 		}

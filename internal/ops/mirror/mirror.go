@@ -74,10 +74,11 @@ type Config struct {
 
 type mirror struct {
 	Config
-	queue       *queue
-	destination *destination
-	keys        keyTable
-	transfers   transferLimiter
+	queue          *queue
+	destination    *destination
+	keys           keyTable
+	transfers      transferLimiter
+	pendingUploads pendingUploads
 	// overloadedWorkerCount counts the workers whose key has met a full or overloaded destination.
 	overloadedWorkerCount atomic.Int64
 	// inheritedSequence is the sequence number of the last task that an earlier process has added.

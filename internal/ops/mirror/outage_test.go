@@ -195,7 +195,7 @@ func (s *mockSites) RoundTrip(request *http.Request) (_ *http.Response, err erro
 	case s.destination == nil:
 		response.WriteHeader(http.StatusNotFound)
 		fmt.Fprint(response, "<Error><Code>NoSuchBucket</Code></Error>")
-	case query.Has("publicAccessBlock"):
+	case query.Has("publicAccessBlock"), query.Has("policy"):
 		response.WriteHeader(http.StatusNotFound)
 	case !isObject:
 		s.writeListing(response, query.Get("prefix"))

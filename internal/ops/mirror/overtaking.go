@@ -13,7 +13,7 @@ import (
 
 // runOvertaking applies the deletes and the changes of ACLs in laneChanges while as many workers as it has wait for a
 // full or overloaded destination.
-// Those changes need no space, and the deletes may be what frees it.
+// Those changes need no space, and the deletes may be what frees it. The delete of a renamed object still waits.
 //
 // It reads ahead in the lane and removes no task, so the lag and the proof of erasure are as without it. A worker
 // later skips the task, or finds the key equal.
@@ -22,7 +22,7 @@ func (m *mirror) runOvertaking(ctx context.Context, group *errgroup.Group) error
 	var cursor []byte
 	for wait.Sleep(ctx, duePollInterval) == nil {
 		for isAtEnd := false; !isAtEnd && m.overloadedWorkerCount.Load() >= int64(m.Concurrency); {
-			tasks, err := m.queue.peekChanges(cursor)
+			tasks, err := m.queue.peekChanges(cursor, takenTaskCount)
 			if err != nil {
 				return err
 			}
@@ -68,11 +68,11 @@ func (m *mirror) overtakeUploads(
 }
 
 // peekChanges returns tasks of laneChanges from start on, whether or not they have been handed out.
-func (q *queue) peekChanges(start []byte) ([]storedTask, error) {
+func (q *queue) peekChanges(start []byte, maxCount int) ([]storedTask, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if floor := q.floors[laneChanges]; slices.Compare(start, floor) < 0 {
 		start = floor
 	}
-	return q.readDueTasks(laneChanges, start, takenTaskCount)
+	return q.readDueTasks(laneChanges, start, maxCount)
 }

@@ -62,6 +62,8 @@ const (
 	rowFailed = 'F'
 	// rowPassedProbe marks the digest of a probe that the destination has passed.
 	rowPassedProbe = 'P'
+	// rowRecentCopies is the one row of queue.recentCopies.
+	rowRecentCopies = 'W'
 	// rowChain begins the rows of pebblecheck.Chain.
 	rowChain = 'L'
 )
@@ -97,6 +99,8 @@ type task struct {
 	ChangesACL bool `cbor:"10,keyasint,omitempty"`
 	// CountsInLag means that an attempt has met a full or overloaded destination, so the lag covers the retry.
 	CountsInLag bool `cbor:"620,keyasint,omitempty"`
+	// IsPlainDelete means that the task is only for commands that cannot have given the key an object.
+	IsPlainDelete bool `cbor:"11,keyasint,omitempty"`
 }
 
 // storedTask is a task that the queue has handed out.
@@ -131,6 +135,8 @@ type queue struct {
 	mutex    sync.Mutex
 	state    state
 	counters counters
+	// recentCopies has a list for each source bucket with a foreign destination. A list is replaced, never modified.
+	recentCopies map[string][]recentCopy
 	// No task of a lane precedes its floor. The tasks before its cursor have been handed out, and
 	// every new one follows it. Both spare the reads the tombstones of finished tasks.
 	floors, cursors [laneCount][]byte
@@ -155,7 +161,9 @@ func openQueue(directory string, logger *slog.Logger) (*queue, error) {
 		q.wakeups[selected] = make(chan struct{}, 1)
 		q.floors[selected], q.cursors[selected] = encodeTaskKey(selected, 0, 0), encodeTaskKey(selected, 0, 0)
 	}
-	err = errors.Join(q.readRow([]byte{rowState}, &q.state), q.readRow([]byte{rowCounters}, &q.counters))
+	q.recentCopies = map[string][]recentCopy{}
+	err = errors.Join(q.readRow([]byte{rowState}, &q.state), q.readRow([]byte{rowCounters}, &q.counters),
+		q.readRow([]byte{rowRecentCopies}, &q.recentCopies))
 	if q.clock.startSteadyClock(q.state.Clock); err == nil {
 		q.counters.deletionCount, err = q.countDeletions()
 	}

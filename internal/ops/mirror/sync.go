@@ -77,6 +77,11 @@ type keySync struct {
 	mayKeepHiddenACL bool
 	// existsAtSource is the result of the last attempt's lookup.
 	existsAtSource bool
+	// sourceState is what that lookup has found, and lastSequence the highest sequence number of the tasks.
+	sourceState  recentCopy
+	lastSequence uint64
+	// isStaleCopyPrivate means that restrictStaleCopy has succeeded.
+	isStaleCopyPrivate bool
 	// hasUploadedDuringHold means that the last attempt has found no change to hold, and begun an upload.
 	hasUploadedDuringHold bool
 	// mayContinueScan means that one of the tasks is from laneScan or laneRetries.
@@ -96,7 +101,7 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 	isNeeded, failureCount := false, 0
 	for _, loaded := range tasks {
 		s.mayHaveLateWrite = s.mayHaveLateWrite || loaded.wasInterrupted || loaded.MayHaveLateWrite
-		s.countsInLag = s.countsInLag || loaded.CountsInLag
+		s.countsInLag, s.lastSequence = s.countsInLag || loaded.CountsInLag, max(s.lastSequence, loaded.sequence)
 		s.hasHeldTask = s.hasHeldTask || loaded.lane == laneHeld
 		s.mayContinueScan = s.mayContinueScan || loaded.lane == laneScan || loaded.lane == laneRetries
 		s.continuesDeletion = s.continuesDeletion && loaded.lane == laneDeletions
@@ -127,7 +132,8 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 		}
 	}
 	s.changedAfter = initial.findLagStart(tasks)
-	s.countsInLag = (s.countsInLag || isOverload(err)) && !errors.Is(err, errKeyNotStorable)
+	s.countsInLag = (s.countsInLag || isOverload(err) || errors.Is(err, errAwaitsUpload)) &&
+		!errors.Is(err, errKeyNotStorable)
 	// A task that is still in the queue may be for an earlier overwrite or change of the ACL.
 	if err == nil && result == outcomeEqual && !s.reliesOnETag && !s.mayKeepHiddenACL {
 		m.keys.recordSync(s.name, before.LastSequence)
@@ -155,6 +161,9 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 	}
 	if err == nil && (result == outcomeEqual || s.existsAtSource) {
 		s.recordCopy(u)
+	}
+	if err != nil || result != outcomeSkipped {
+		s.recordRecentCopy(u, err == nil && result == outcomeEqual)
 	}
 	if s.hasHeldTask {
 		u.deleteRow(s.name.encodeRowKey(rowHeld))
@@ -206,7 +215,9 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 		if err == nil || ctx.Err() != nil {
 			return result, err
 		}
-		s.recordFailure(fmt.Errorf("mirror an object of %s: %w", s.name.Bucket, err), "key", s.name.Key)
+		if !errors.Is(err, errAwaitsUpload) || attempt >= maxAttempts { // Each rename may wait briefly.
+			s.recordFailure(fmt.Errorf("mirror an object of %s: %w", s.name.Bucket, err), "key", s.name.Key)
+		}
 		// The held deletes may have to free that space, and they wait for the end of the comparison.
 		if errors.Is(err, errKeyNotStorable) || attempt >= maxAttempts && !isOverload(err) ||
 			s.isWaitingForSpace(err) && s.isSourceAccepted() {
@@ -224,7 +235,7 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 			return result, err
 		}
 		// An overtaking task must not wait for space itself.
-		if s.isOvertaking && s.existsAtSource {
+		if s.isOvertaking && (s.existsAtSource || errors.Is(err, errAwaitsUpload)) {
 			return result, err
 		}
 		if !isOverloaded && isOverload(err) {
@@ -314,7 +325,7 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 		return 0, err
 	}
 	exists, isHolding := resolution.Object != nil && !resolution.Object.IsDeleteMarker, stored.HoldReason != ""
-	s.existsAtSource = exists
+	s.existsAtSource, s.sourceState = exists, newRecentCopy(s.name.Key, resolution.Object)
 	switch {
 	case s.delayedAt == 0 && (s.continuesDeletion || exists && s.ifAbsent):
 		return outcomeSkipped, nil
@@ -332,14 +343,18 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 		if !s.SendsStorageClasses {
 			object.StorageClass = model.ClassStandard
 		}
-		return s.syncObject(ctx, &object, &stored)
+		result, err := s.syncObject(ctx, &object, &stored)
+		if err != nil && !object.Attributes.IsPublic && !isHolding && (!s.SkipsACLs || s.mayContinueScan) {
+			_ = s.restrictStaleCopy(ctx) // The next attempt repeats it.
+		}
+		return result, err
 	case isHolding:
 		// The operator must see the deletion in HeldKeysFile. Its delay starts when the hold ends.
 	case s.DeleteDelay > 0:
 		if isDue, err := s.checkDeletionDue(ctx, resolution.State); err != nil {
 			return 0, err
 		} else if !isDue {
-			return outcomeDeletionDelayed, s.restrictDelayedCopy(ctx)
+			return s.restrictDelayedCopy(ctx)
 		}
 	}
 	return s.syncDeletion(ctx, isHolding)
@@ -439,6 +454,12 @@ func (s *keySync) syncDeletion(ctx context.Context, isHolding bool) (outcome, er
 	}
 	if isHolding {
 		return s.holdChange("delete")
+	}
+	if err := s.requireNoPendingRename(ctx); err != nil {
+		if errors.Is(err, errAwaitsUpload) && s.overloadedWorkerCount.Load() > 0 && !s.SkipsACLs {
+			_ = s.restrictStaleCopy(ctx) // The next attempt repeats it.
+		}
+		return 0, err
 	}
 	err := s.recordWrite(s.destination.deleteObject(ctx, s.getTarget()))
 	if getErrorCode(err) == string(model.CodeNoSuchBucket) || s.isRefusedAndUnlisted(ctx, err) {

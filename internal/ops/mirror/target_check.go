@@ -72,6 +72,7 @@ func (m *mirror) repairTarget(ctx context.Context, source *model.Bucket, previou
 		err := m.queue.updateState(func(s *state, u *update) {
 			s.restartScan(u, source.Name, source.CreatedAt)
 			setNeedsCreation(s, true)
+			u.editRecentCopies(source.Name, func([]recentCopy) []recentCopy { return nil })
 		})
 		if err != nil {
 			return err
@@ -83,8 +84,8 @@ func (m *mirror) repairTarget(ctx context.Context, source *model.Bucket, previou
 	return m.queue.updateState(func(s *state, _ *update) { setNeedsCreation(s, false) })
 }
 
-// checkTarget reports whether the destination lacks the bucket, or an object of previous although the mirror has
-// sent every change up to it. It replaces a sample that it has checked.
+// checkTarget reports whether the destination lacks the bucket, a recent change, or an object of previous although the
+// mirror has sent every change up to it. It replaces a sample that it has checked.
 func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous *sample) (isLost bool, err error) {
 	_, err = m.destination.listOneKey(ctx, m.Buckets[source.Name])
 	if getErrorCode(err) == string(model.CodeNoSuchBucket) {
@@ -99,6 +100,9 @@ func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous
 		// This hold leaves objects missing, and its end starts a scan. Or the cluster time has stepped back.
 		*previous = sample{}
 		return false, nil
+	}
+	if isLost, err := m.checkRecentCopies(ctx, source); isLost || err != nil {
+		return isLost, err
 	}
 	if len(previous.objects) > 0 && report.CurrentAt <= previous.readAt {
 		return false, nil

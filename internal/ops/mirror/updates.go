@@ -71,31 +71,6 @@ func (s *keySync) resetACL(ctx context.Context, object *model.Object, copied cop
 	return s.changesACL, nil
 }
 
-// restrictDelayedCopy makes the copy of a deleted object private. The object may have become private just before its
-// deletion, and the source no longer has its ACL.
-func (s *keySync) restrictDelayedCopy(ctx context.Context) error {
-	// With SkipsACLs, only copies from before that option can be public, and a scan covers those.
-	if s.SkipsACLs && !s.mayContinueScan {
-		return nil
-	}
-	if exists, err := s.findDeletedCopy(ctx); !exists || err != nil {
-		return err
-	}
-	isPublic, hasACLs, err := s.destination.readACL(ctx, s.getTarget())
-	if err != nil || !hasACLs {
-		return err
-	}
-	// The destination's settings may hide a public grant, so a copy that reads as private is reset too.
-	err = s.updateCopy(ctx, &model.Object{}, updateACL)
-	if isUnavailableUpdate(err) && (s.delayedAt == 0 || s.mayContinueScan) {
-		err = s.updateCopy(ctx, &model.Object{}, updateBySelfCopy)
-	}
-	if isUnavailableUpdate(err) && !isPublic {
-		return nil
-	}
-	return err
-}
-
 // updateObject reads back the ACL or the tags that it has set.
 func (d *destination) updateObject(ctx context.Context, target location, object *model.Object, kind updateKind) error {
 	if kind == updateBySelfCopy {

@@ -97,5 +97,5 @@ func TestRetryWithSkipsACLsChecksTheDelayedCopy(t *testing.T) {
 		},
 		name: objectName{Bucket: "a", Key: "photo"}, mayContinueScan: true,
 	}
-	require.Equal(t, http.StatusForbidden, getStatus(s.restrictDelayedCopy(t.Context())))
+	require.Equal(t, http.StatusForbidden, getStatus(s.resetDelayedACL(t.Context())))
 }

@@ -1,0 +1,140 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"photostore/internal/cluster/model"
+)
+
+const (
+	// minMultipartSize is the least size at which the copy of an object may have another ETag than the original.
+	minMultipartSize = 5 << 20
+	// maxPendingUploads bounds the memory of pendingUploads. Every further delete waits.
+	maxPendingUploads = 1 << 20
+)
+
+var errAwaitsUpload = errors.New("a delete waits for an earlier upload that may have the same content, " +
+	"so that a renamed object keeps one of its names at the destination")
+
+// contentID is equal for an object and a copy of it.
+type contentID struct {
+	size int64
+	etag string
+}
+
+func newContentID(size int64, etag string) contentID {
+	if size >= minMultipartSize {
+		etag = ""
+	}
+	return contentID{size, etag}
+}
+
+// pendingUploads knows the content of the changes in laneChanges that precede a delete. A rename is a copy and a
+// delete, and a full destination takes only the delete. The zero value is empty.
+type pendingUploads struct {
+	mutex sync.Mutex
+	// cursor follows the last task that was looked up.
+	cursor []byte
+	// uploads is in the order of the lane. Its first element is removed once its task is done.
+	uploads []pendingUpload
+	// lastRowKeys has the last of those tasks for each content.
+	lastRowKeys map[contentID][]byte
+}
+
+type pendingUpload struct {
+	content contentID
+	rowKey  []byte
+}
+
+// requireNoPendingRename returns errAwaitsUpload if the key's copy has the content of an earlier change that is not done.
+func (s *keySync) requireNoPendingRename(ctx context.Context) error {
+	if hasUploads, err := s.refreshPendingUploads(ctx, s.lastSequence); !hasUploads || err != nil {
+		return err
+	}
+	header, err := s.destination.headObject(ctx, s.getTarget())
+	size, _ := strconv.ParseInt(header.Get("Content-Length"), 10, 64)
+	if size == 0 {
+		if isRefusal(err) && !isOverload(err) {
+			return nil // The delete has its own rules for a key that the destination refuses.
+		}
+		return err
+	}
+	s.pendingUploads.mutex.Lock()
+	rowKey := s.pendingUploads.lastRowKeys[newContentID(size, strings.Trim(header.Get("ETag"), `W/"`))]
+	s.pendingUploads.mutex.Unlock()
+	if rowKey == nil {
+		return nil
+	}
+	isPending, err := s.queue.hasTask(rowKey)
+	if _, sequence := decodeTaskKey(rowKey); isPending && sequence < s.lastSequence {
+		return errAwaitsUpload
+	}
+	return err
+}
+
+// refreshPendingUploads looks up each task before endSequence once.
+func (m *mirror) refreshPendingUploads(ctx context.Context, endSequence uint64) (hasUploads bool, err error) {
+	p := &m.pendingUploads
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for ; len(p.uploads) > 0; p.uploads = p.uploads[1:] {
+		first := p.uploads[0]
+		if isPending, err := m.queue.hasTask(first.rowKey); err != nil {
+			return false, err
+		} else if isPending {
+			break
+		}
+		if slices.Equal(p.lastRowKeys[first.content], first.rowKey) {
+			delete(p.lastRowKeys, first.content)
+		}
+	}
+	if len(p.uploads) == 0 {
+		p.lastRowKeys = map[contentID][]byte{}
+	}
+	for {
+		tasks, err := m.queue.peekChanges(p.cursor, renamePageSize)
+		if len(tasks) == 0 || err != nil {
+			return len(p.uploads) > 0, err
+		}
+		for _, earlier := range tasks {
+			if earlier.sequence >= endSequence {
+				return len(p.uploads) > 0, nil
+			}
+			if err := m.addPendingUpload(ctx, earlier); err != nil {
+				return false, err
+			}
+			p.cursor = append(slices.Clip(earlier.rowKey), 0)
+		}
+	}
+}
+
+// renamePageSize is small, because most deletes find their own task first.
+const renamePageSize = 4
+
+// addPendingUpload needs pendingUploads.mutex.
+func (m *mirror) addPendingUpload(ctx context.Context, change storedTask) error {
+	p := &m.pendingUploads
+	if change.IsPlainDelete {
+		return nil
+	}
+	if len(p.uploads) == maxPendingUploads {
+		return errAwaitsUpload
+	}
+	resolution, err := m.Index.Resolve(ctx, "", change.Name.Bucket, change.Name.Key, model.LatestVersion)
+	if object := resolution.Object; err == nil && object != nil && !object.IsDeleteMarker {
+		content := newContentID(object.Size, object.FormatETag())
+		p.uploads, p.lastRowKeys[content] = append(p.uploads, pendingUpload{content, change.rowKey}), change.rowKey
+	}
+	return err
+}
+
+func (q *queue) hasTask(rowKey []byte) (bool, error) {
+	var stored *task
+	err := q.readRow(rowKey, &stored)
+	return stored != nil, err
+}
