@@ -23,8 +23,8 @@ func TestNamesNeedATokenBeyondLoopback(t *testing.T) {
 			if address != ":0" || token == "new" || token == "old" {
 				expected = `requests{access_key="KEY",bucket="photos"} 1`
 			}
-			require.Regexp(t, expected,
-				assert.HTTPBody(server.server.Handler.ServeHTTP, http.MethodGet, "/metrics", url.Values{TokenParameter: {token}}))
+			handler, query := server.server.Handler.ServeHTTP, url.Values{TokenParameter: {token}}
+			require.Regexp(t, expected, assert.HTTPBody(handler, http.MethodGet, "/metrics", query))
 		}
 	}
 }

@@ -78,7 +78,7 @@ func (c *Credentials) DeriveReadOnly() (texts []string) {
 // read-only credential gives the same token as its secret.
 func (c *Credentials) DeriveMetricsTokens() (tokens []string) {
 	for _, readOnly := range c.DeriveReadOnly() {
-		digest := sha256.Sum256([]byte("photostore metrics token " + readOnly))
+		digest := sha256.Sum256([]byte("photostore-metrics-token " + readOnly))
 		tokens = append(tokens, hex.EncodeToString(digest[:16]))
 	}
 	return tokens

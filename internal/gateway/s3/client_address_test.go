@@ -69,7 +69,8 @@ func TestRequestLogNamesOnlyAClientThatATrustedProxyVouchesFor(t *testing.T) {
 		log := requestlog.New(&output, "gateway-1", slog.New(slog.DiscardHandler), nil)
 		logged := httptest.NewRequest(http.MethodPut, "/photos/photo", nil)
 		logged.RemoteAddr, logged.Header["X-Forwarded-For"] = test.peer, []string{"198.51.100.1, 192.0.2.1"}
-		NewHandler(Config{TrustedProxies: test.proxies, RequestLog: log}).logRequest(&request{Request: logged}, time.Now(), nil)
+		handler := NewHandler(Config{TrustedProxies: test.proxies, RequestLog: log})
+		handler.logRequest(&request{Request: logged}, time.Now(), nil)
 		log.Close()
 		require.Contains(t, output.String(), test.expected)
 	}

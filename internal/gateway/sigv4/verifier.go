@@ -29,8 +29,9 @@ const (
 
 // Verifier checks signatures. It is safe for concurrent use.
 type Verifier struct {
-	// RefusesVersion2URLs refuses the only signatures that a user's text can make ambiguous. It is off by default because
-	// boto3 presigns with Version 2; turn it on once no application does. See journal/bugs/version-2-field-injection.md.
+	// RefusesVersion2URLs refuses the only signatures that a user's text can make ambiguous. It is off by default,
+	// because boto3 presigns with Version 2. Turn it on once no application does.
+	// See journal/bugs/version-2-field-injection.md.
 	RefusesVersion2URLs bool
 
 	// newestKey is tried first. Unlike a read lock, it makes no two cores write to one cache line.

@@ -69,8 +69,8 @@ type dispatcher struct {
 	isRepairing bool
 	// isOffPlan means that a selected move deviates from the plan.
 	isOffPlan bool
-	// lacksSpace means that a receiver of the current partition has no room for it. spaceWaitCount counts the partitions
-	// that do not move for that reason.
+	// lacksSpace means that a receiver of the current partition has no room for it. spaceWaitCount counts the
+	// partitions that do not move for that reason.
 	lacksSpace     bool
 	spaceWaitCount int
 	// The loads of selector count the vnodes that a node has yet to confirm.

@@ -50,8 +50,9 @@ func newSpaceBudget(s *placementSummary, fleet fleetReport, usage planner.Usage)
 	var totalCapacityBytes int64
 	for node := range s.placementMap.Nodes() {
 		report, disk := fleet.observations[node.ID].report, &b.disks[node.ID]
+		disk.capacityBytes = report.CapacityBytes
 		// A confirmation may be newer than the report.
-		disk.capacityBytes, disk.freeBytes = report.CapacityBytes, report.FreeBytes-max(0, node.CopiedBytes-report.CopiedBytes)
+		disk.freeBytes = report.FreeBytes - max(0, node.CopiedBytes-report.CopiedBytes)
 		if disk.capacityBytes > 0 && node.CanStore() && node.IsMember() {
 			freeFractions = append(freeFractions, disk.getFreeFraction())
 			totalCapacityBytes += disk.capacityBytes

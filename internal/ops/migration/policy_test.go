@@ -126,7 +126,7 @@ func TestConditionalAllowDoesNotRestrictAnUnconditionalOne(t *testing.T) {
 
 func TestPolicyOfTheTargetMustPublishNoPrivateObject(t *testing.T) {
 	const (
-		allow    = `{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::photos/p*"`
+		allow    = `{"Effect": "Allow", "Principal": "*", "Action": "s3:Get*", "Resource": "arn:aws:s3:::photos/p*"`
 		public   = allow + `}`
 		referred = allow + `, "Condition": {"StringLike": {"aws:Referer": "https://example.com/*"}}}`
 		deny     = `{"Effect": "Deny", "Principal": "*", "Condition": {"IpAddress": {"aws:SourceIp": "192.0.2.1"}}}`

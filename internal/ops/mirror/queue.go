@@ -100,7 +100,7 @@ type task struct {
 	// CountsInLag means that an attempt has met a full or overloaded destination, so the lag covers the retry.
 	CountsInLag bool `cbor:"620,keyasint,omitempty"`
 	// IsPlainDelete means that the task is only for commands that cannot have given the key an object.
-	IsPlainDelete bool `cbor:"11,keyasint,omitempty"`
+	IsPlainDelete bool `cbor:"1600,keyasint,omitempty"`
 }
 
 // storedTask is a task that the queue has handed out.

@@ -14,7 +14,7 @@ import (
 // the last key of each recentCopyInterval, and compares those keys again in each check of the target.
 const (
 	recentCopyInterval = 2 * time.Second
-	// maxRecentCopies covers a targetCheckInterval. A check keeps checkedCopyCount, in case that some keys change again.
+	// maxRecentCopies covers a targetCheckInterval. A check keeps checkedCopyCount, in case some keys change again.
 	maxRecentCopies  = 32
 	checkedCopyCount = 4
 )

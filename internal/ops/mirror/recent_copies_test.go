@@ -20,7 +20,9 @@ func TestRestoreOfAForeignDestinationIsRepaired(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s := &mockSites{source: map[string]string{}, destination: map[string]string{}, changeTimes: map[string]int64{}}
+				s := &mockSites{
+					source: map[string]string{}, destination: map[string]string{}, changeTimes: map[string]int64{},
+				}
 				directory := t.TempDir()
 				_, stop := s.startMirror(t, directory, 0)
 				defer func() { stop() }()

@@ -51,7 +51,7 @@ type pendingUpload struct {
 	rowKey  []byte
 }
 
-// requireNoPendingRename returns errAwaitsUpload if the key's copy has the content of an earlier change that is not done.
+// requireNoPendingRename returns errAwaitsUpload if the key's copy has the content of an earlier, unfinished change.
 func (s *keySync) requireNoPendingRename(ctx context.Context) error {
 	if hasUploads, err := s.refreshPendingUploads(ctx, s.lastSequence); !hasUploads || err != nil {
 		return err

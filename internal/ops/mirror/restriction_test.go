@@ -60,8 +60,8 @@ func TestDelayedCopyThatAPolicyPublishesIsHiddenOrReported(t *testing.T) {
 				s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
 					switch query := request.URL.Query(); {
 					case query.Has("policy"):
-						fmt.Fprintf(writer, `{"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject",
-							"Resource": "arn:aws:s3:::%s"%s}}`, test.resource, test.condition)
+						fmt.Fprintf(writer, `{"Statement": {"Effect": "Allow", "Principal": "*",
+							"Action": "s3:GetObject", "Resource": "arn:aws:s3:::%s"%s}}`, test.resource, test.condition)
 					case query.Has("versioning"):
 						fmt.Fprintf(writer, "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>",
 							test.versioning)
