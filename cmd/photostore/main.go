@@ -94,6 +94,7 @@ func listParserOptions(ctx context.Context) []kong.Option {
 			"default_gateway_memory": formatDefaultMemory(gateway.DefaultMemoryBytes, gateway.MinMemoryBytes),
 			"default_spool_size":     humanize.IBytes(gateway.DefaultSpoolBytes),
 		},
+		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	}
 }

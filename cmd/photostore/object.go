@@ -49,7 +49,8 @@ func (c *objectLocateCommand) Run(ctx context.Context) error {
 	fmt.Printf("%s; %s\n", describeIntactCopies(location),
 		selectText(location.IsVerified, "every byte was verified", "give "+required+" to verify every byte"))
 	for _, name := range slices.Sorted(maps.Keys(location.UnknownCopyNodes)) {
-		fmt.Printf("The copy on %s could not be checked, and may be intact: %s\n", name, location.UnknownCopyNodes[name])
+		fmt.Printf("The copy on %s could not be checked, and may be intact: %s\n",
+			name, location.UnknownCopyNodes[name])
 	}
 	fmt.Println()
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)

@@ -58,9 +58,15 @@ func TestNodesRefuseEachOthersLogDirectoriesAndSurviveTheLossOfAll(t *testing.T)
 	expected := bucket.PutRandomObjects("before-", 2, 1000)
 	waitForEmptyUploadLogs(t, cluster)
 	cluster.Kill(dataNodes...)
-	result := cluster.TryRun("data", "--dir", cluster.Dev.GetNodeDirectory("data-1"),
-		"--log-dir", cluster.Dev.GetSSDDirectory("data-2"))
-	require.Contains(t, result.Stderr, "belongs to disk")
+	cluster.SetArguments("data-1", "--log-dir", cluster.Dev.GetSSDDirectory("data-2"))
+	cluster.Start(dataNodes...)
+	for _, node := range cluster.WaitUntilSettled().LogNodes.Nodes {
+		require.True(t, node.HasLogDirectory, "each node keeps its own")
+	}
+	require.Contains(t, cluster.ReadLog("data-1"), "belongs to disk")
+	waitForEmptyUploadLogs(t, cluster)
+	cluster.Kill(dataNodes...)
+	cluster.SetArguments("data-1")
 
 	require.NoError(t, os.RemoveAll(filepath.Dir(cluster.Dev.GetSSDDirectory("data-1"))))
 	cluster.Start(dataNodes...)

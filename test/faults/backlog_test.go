@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -120,7 +121,7 @@ func (r *run) truncateBacklog(string) func() {
 	return r.startAndWaitUntilSafe
 }
 
-// swapBacklog requires that both nodes refuse to start, and that the directories are intact afterwards.
+// swapBacklog requires that both nodes refuse the directories, and that the directories are intact afterwards.
 func (r *run) swapBacklog(string) func() {
 	victims := r.crashWithBacklog()
 	swapDirectories := func() {
@@ -134,10 +135,17 @@ func (r *run) swapBacklog(string) func() {
 	}
 	swapDirectories()
 	for _, node := range victims {
-		_ = r.cluster.Dev.StartNodes(r.t.Context(), node) // It may notice the exit.
-		r.waitForExit(node)
-		require.Contains(r.t, r.cluster.ReadLog(node), "the directory belongs to disk")
+		logLength := len(r.cluster.ReadLog(node))
+		r.cluster.Start(node)
+		harness.WaitUntil(r.t, func() error {
+			if !strings.Contains(r.cluster.ReadLog(node)[logLength:], "data node started") {
+				return fmt.Errorf("%s has not opened its directories", node)
+			}
+			return nil
+		})
+		require.Contains(r.t, r.cluster.ReadLog(node)[logLength:], "it belongs to disk")
 	}
+	r.cluster.Kill(victims...)
 	swapDirectories()
 	// The third copy of some uploads is lost only now, so the two directories must supply them.
 	for _, node := range r.cluster.ListNames(harness.RoleData) {

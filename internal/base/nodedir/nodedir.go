@@ -11,13 +11,16 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
-// The mount tables, which have the same format.
-const (
-	configuredMountsPath = "/etc/fstab"
-	activeMountsPath     = "/proc/self/mounts"
-)
+const configuredMountsPath = "/etc/fstab"
+
+// ErrNotEmpty marks the error of CheckEmpty for a directory that it could list.
+var ErrNotEmpty = errors.New("a new node needs an empty directory")
+
+var pathUnescaper = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
 
 // CheckEmpty returns an error if the directory has an entry other than hidden ones, lost+found and
 // those that isOwn accepts. An absent directory is empty.
@@ -29,7 +32,7 @@ func CheckEmpty(fileSystem vfs.FS, path string, isOwn func(name string) bool) er
 	slices.Sort(names)
 	for _, name := range names {
 		if !strings.HasPrefix(name, ".") && name != "lost+found" && !isOwn(name) {
-			return fmt.Errorf("a new node needs an empty directory, but %s contains %q", path, name)
+			return fmt.Errorf("%w, but %s contains %q", ErrNotEmpty, path, name)
 		}
 	}
 	return nil
@@ -39,15 +42,30 @@ func CheckEmpty(fileSystem vfs.FS, path string, isOwn func(name string) bool) er
 // mounted. The directory would look empty, and the node would start as a new one on another disk.
 func CheckMounted(path string) error {
 	configured, configuredErr := os.ReadFile(configuredMountsPath)
-	active, activeErr := os.ReadFile(activeMountsPath)
+	active, activeErr := procfs.GetMounts()
 	if configuredErr != nil || activeErr != nil {
 		return nil // A container may have neither table.
 	}
-	return checkMountTables(path, string(configured), string(active))
+	return checkMountTables(path, string(configured), active)
 }
 
-func checkMountTables(path, configured, active string) error {
-	path, activePoints := resolveLinks(path), listMountPoints(active)
+// listActivePoints leaves out each directory that is only mounted on itself, as systemd does for ReadWritePaths=.
+func listActivePoints(mounts []*procfs.MountInfo) (points []string) {
+	for _, mount := range mounts {
+		isOnItself := slices.ContainsFunc(mounts, func(parent *procfs.MountInfo) bool {
+			relativePath, err := filepath.Rel(parent.MountPoint, mount.MountPoint)
+			return err == nil && parent != mount && parent.MountID == mount.ParentID &&
+				parent.MajorMinorVer == mount.MajorMinorVer && filepath.Join(parent.Root, relativePath) == mount.Root
+		})
+		if !isOnItself {
+			points = append(points, pathUnescaper.Replace(mount.MountPoint))
+		}
+	}
+	return points
+}
+
+func checkMountTables(path, configured string, active []*procfs.MountInfo) error {
+	path, activePoints := resolveLinks(path), listActivePoints(active)
 	// The deepest mount point decides, since it hides the file systems above it.
 	configuredPoints := listMountPoints(configured)
 	for index, point := range configuredPoints {
@@ -68,15 +86,24 @@ func checkMountTables(path, configured, active string) error {
 
 // listMountPoints returns the mount points in a table of the format of fstab(5).
 func listMountPoints(table string) []string {
-	unescaper := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
 	var points []string
 	for line := range strings.Lines(table) {
 		fields := strings.Fields(line)
 		if len(fields) >= 2 && !strings.HasPrefix(fields[0], "#") && filepath.IsAbs(fields[1]) {
-			points = append(points, filepath.Clean(unescaper.Replace(fields[1])))
+			points = append(points, filepath.Clean(pathUnescaper.Replace(fields[1])))
 		}
 	}
 	return points
+}
+
+// IsInMemory reports whether path, which need not exist yet, is on a tmpfs or a ramfs. It is false if that is unknown.
+func IsInMemory(path string) bool {
+	var fileSystem unix.Statfs_t
+	err := unix.Statfs(path, &fileSystem)
+	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
+		return IsInMemory(parent)
+	}
+	return err == nil && (fileSystem.Type == unix.TMPFS_MAGIC || fileSystem.Type == unix.RAMFS_MAGIC)
 }
 
 // resolveLinks returns the absolute form of path without symbolic links, as far as path exists.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -20,8 +21,14 @@ UUID=2	ROOT/disk\0402/ xfs nofail 0 2
 #UUID=3 ROOT/disk3 xfs nofail 0 2
 /swapfile none swap sw 0 0
 `, "ROOT", root)
-	active := strings.ReplaceAll("/dev/sdb ROOT/disk1 xfs rw 0 0\ntmpfs ROOT/disk\\0402/inner tmpfs rw 0 0\n",
-		"ROOT", root)
+	active := []*procfs.MountInfo{
+		{MountID: 1, MajorMinorVer: "8:0", Root: "/", MountPoint: "/"},
+		{MountID: 2, ParentID: 1, MajorMinorVer: "8:16", Root: "/", MountPoint: root + "/disk1"},
+		// systemd mounts each path of ReadWritePaths= on itself, whether a disk is mounted there or not.
+		{MountID: 3, ParentID: 2, MajorMinorVer: "8:16", Root: "/", MountPoint: root + "/disk1"},
+		{MountID: 4, ParentID: 1, MajorMinorVer: "8:0", Root: root + `/disk\0402`, MountPoint: root + `/disk\0402`},
+		{MountID: 5, ParentID: 4, MajorMinorVer: "0:30", Root: "/", MountPoint: root + `/disk\0402/inner`},
+	}
 	for _, name := range []string{"disk1", "disk1/data", "disk3/data", "disk 20", "disk 2/inner/data", "loop"} {
 		require.NoError(t, checkMountTables(filepath.Join(root, name), configured, active), name)
 	}

@@ -85,6 +85,7 @@ type node struct {
 	load         loadMeter
 	reachability reachability
 
+	logDirectory *logdir.Directory
 	// logFS has the log directory, and fails every request if that was unavailable at the start.
 	logFS              vfs.FS
 	lostLogDirectories []string

@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -24,7 +22,6 @@ import (
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/diskqueue"
-	"photostore/internal/data/logdir"
 	"photostore/internal/data/logtail"
 )
 
@@ -98,35 +95,13 @@ func (s *tailServer) setFile(file tailFile) {
 
 func (s *tailServer) isInLogDirectory() bool { return s.file.Load().isInLogDirectory }
 
-// openTail sets n.tail and n.logFS.
+// openTail sets n.tail, n.logFS and n.logDirectory, and makes config name the log directory that the node uses.
 func (n *node) openTail(config *Config) (closeTail func() error, err error) {
 	disk := n.store.GetIdentity().DiskID
 	if config.Log.Directory != "" && config.Log.Directory == config.Flash.Directory {
 		return nil, fmt.Errorf("--log-dir and --flash-dir are both %s; use two directories", config.Log.Directory)
 	}
-	n.logFS = config.FS
-	lock, err := logdir.Open(logdir.Options{
-		FS: config.FS, DataDirectory: config.Directory, Disk: disk, Path: config.Log.Directory, Logger: n.logger,
-		MoveFiles: func(source, destination string) error {
-			if err := n.drainFormerUploadLog(config, source); err != nil {
-				return err
-			}
-			err := runBounded(config.FS, func(view vfs.FS) error {
-				return logtail.DataDirectory{FS: view, Path: config.Directory}.Move(source, destination)
-			})
-			if errors.Is(err, hungfs.ErrHung) {
-				return fmt.Errorf("move the tail file from %s to %s; unmount the SSD to give it up: %w",
-					source, destination, err)
-			}
-			return err
-		},
-	})
-	if errors.Is(err, logdir.ErrUnavailable) {
-		n.disableLogDirectory(err)
-		lock = io.NopCloser(nil)
-	} else if err != nil {
-		return nil, err
-	}
+	n.openLogDirectory(config)
 	options := logtail.Options{
 		FS: config.FS, Directory: config.Directory, Disk: disk, Logger: n.logger, DrawID: model.DrawID,
 		MaxSizeBytes: config.Log.getTailBytes(), Queue: n.queue,
@@ -137,22 +112,15 @@ func (n *node) openTail(config *Config) (closeTail func() error, err error) {
 	n.tail = &tailServer{node: n, diskOptions: options, evacuationRequests: make(chan struct{}, 1)}
 	file, err := n.openTailFile(config.Log, options)
 	if err != nil {
-		return nil, errors.Join(err, lock.Close())
+		return nil, errors.Join(err, n.logDirectory.Close())
 	}
 	n.tail.setFile(file)
-	return func() error { return errors.Join(n.tail.file.Load().Close(), lock.Close()) }, nil
+	return func() error { return errors.Join(n.tail.file.Load().Close(), n.logDirectory.Close()) }, nil
 }
 
 func runBounded(fileSystem vfs.FS, operation func(vfs.FS) error) error {
 	_, err := hungfs.Run(fileSystem, func(view vfs.FS) (struct{}, error) { return struct{}{}, operation(view) }, nil)
 	return err
-}
-
-// disableLogDirectory leaves the SSD's files as they are, in case it returns. Twelve disks must not stay down with it.
-func (n *node) disableLogDirectory(err error) {
-	n.logger.Error("running without the log directory; restart the node when it is back", "error", err)
-	cause := errors.New(err.Error()) // It must not pass for a missing file.
-	n.logFS = errorfs.Wrap(n.logFS, errorfs.InjectorFunc(func(errorfs.Op) error { return cause }))
 }
 
 // openTailFile waits for the data disk, which options describe, but not for a hung SSD.

@@ -22,8 +22,7 @@ import (
 
 // openUploadLog gives the store the part of the log directory that the recovery log leaves.
 func (n *node) openUploadLog(config *Config) {
-	lostDirectories := logdir.ListLostDirectories(logdir.Options{FS: config.FS, DataDirectory: config.Directory})
-	for _, directory := range lostDirectories {
+	for _, directory := range n.logDirectory.LostPaths {
 		n.store.RecordUnreadLog(fmt.Errorf("%w: %s", blobstore.ErrReplacedLog, directory))
 		if directory == config.Log.Directory {
 			continue
@@ -100,6 +99,9 @@ func (n *node) readFromUploadLog(read readRequest) {
 func (n *node) addUploadLog(report *wire.NodeReport) {
 	status := n.store.GetUploadLogStatus()
 	if status == nil {
+		if cause := n.logDirectory.Deviation; cause != nil {
+			report.UploadLog = &statusapi.UploadLog{Error: cause.Error()}
+		}
 		return
 	}
 	report.UploadLog = &statusapi.UploadLog{

@@ -21,6 +21,7 @@ import (
 	"photostore/internal/base/hungfs"
 	"photostore/internal/base/nodedir"
 	"photostore/internal/cluster/model"
+	"photostore/internal/data/logtail"
 	"photostore/internal/data/uploadlog"
 )
 
@@ -32,24 +33,14 @@ const (
 	temporarySuffix   = ".new"
 )
 
-// ErrUnavailable marks the errors of Open that come from the SSD and not from the configuration. Open has then changed
-// nothing, so a later start finds the directory as it is.
-var ErrUnavailable = errors.New("the directory is unavailable")
-
-// markUnavailable returns nil for nil.
-func markUnavailable(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: %w", ErrUnavailable, err)
-}
-
-func isDeviceError(err error) bool {
-	return slices.ContainsFunc([]error{
-		syscall.EIO, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, syscall.ENODEV, syscall.ENXIO, syscall.EUCLEAN,
-		syscall.EBADMSG, hungfs.ErrHung,
-	}, func(target error) bool { return errors.Is(err, target) })
-}
+var (
+	// errForeign marks a directory that was read, and that holds the files of another disk or program.
+	errForeign = errors.New("the directory is not this disk's")
+	// errReplaced marks a former log directory whose path has no owner file, or that of another directory.
+	errReplaced = errors.New("the directory is absent or was exchanged")
+	// errLock marks a former log directory that is readable, but read-only or in use.
+	errLock = errors.New("cannot lock the former log directory")
+)
 
 // binding is the content of the log directory's file.
 type binding struct {
@@ -79,21 +70,90 @@ type Options struct {
 	Logger    *slog.Logger
 }
 
+// Directory is the log directory with which a node runs.
+type Directory struct {
+	// Path is empty if the node keeps the files in the data directory.
+	Path string
+	// Failure, unless nil, is why Path cannot be used. The node leaves its files as they are, in case the SSD returns.
+	Failure error
+	// Deviation, unless nil, is why Path differs from Options.Path.
+	Deviation error
+	// LostPaths are the former log directories that were missing, exchanged or unreadable. Path may be one of them.
+	LostPaths []string
+	lock      io.Closer
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error {
+	if d.lock == nil {
+		return nil
+	}
+	return d.lock.Close()
+}
+
 // Open creates and locks the log directory, and brings the files from the former one if that differs.
-func Open(options Options) (_ io.Closer, err error) {
+//
+// It never fails, because no state of an SSD, and no lack of space for the record of a change, may keep the blobs of
+// the disk offline. If the change cannot be made, the node stays with the directory that the disk names.
+func Open(options Options) *Directory {
+	former, err := options.readFile(options.getReferencePath())
+	isFormerKnown := err == nil || errors.Is(err, fs.ErrNotExist)
+	if !isFormerKnown {
+		options.Logger.Warn("cannot tell which log directory this disk used last", "error", err)
+	}
+	if err != nil {
+		former = reference{binding: binding{Disk: options.Disk}}
+	}
 	current := claim{binding{Disk: options.Disk}, io.NopCloser(nil)}
 	if options.Path != "" {
 		if current, err = options.runClaim((*Options).claimDirectory); err != nil {
-			if isDeviceError(err) && !errors.Is(err, ErrUnavailable) {
-				err = markUnavailable(err)
+			err = fmt.Errorf("--log-dir %s: %w", options.Path, err)
+			if former.Path == options.Path || (former.ID == 0 && !errors.Is(err, errForeign)) {
+				return &Directory{Path: options.Path, Failure: err, LostPaths: former.LostPaths}
 			}
-			return nil, fmt.Errorf("--log-dir %s: %w", options.Path, err)
+			return options.keepDirectory(former, err)
 		}
 	}
-	if err := options.switchDirectory(current.binding); err != nil {
-		return nil, errors.Join(err, current.lock.Close())
+	next := reference{binding: current.binding, LostPaths: former.LostPaths}
+	if !isFormerKnown {
+		if err := options.writeFile(options.getReferencePath(), next); err != nil {
+			options.Logger.Warn("cannot record the log directory", "error", err)
+		}
+	} else if former.binding != current.binding {
+		if next, err = options.switchDirectory(former, current.binding); err != nil {
+			_ = current.lock.Close() // Nothing was written through it.
+			return options.keepDirectory(former, err)
+		}
 	}
-	return current.lock, nil
+	return &Directory{Path: current.Path, LostPaths: next.LostPaths, lock: current.lock}
+}
+
+// keepDirectory returns the directory that the disk names, after cause has prevented the change to another.
+func (o *Options) keepDirectory(former reference, cause error) *Directory {
+	kept := &Directory{Path: former.Path, Deviation: cause, LostPaths: former.LostPaths}
+	if former.ID == 0 {
+		return kept
+	}
+	if errors.Is(cause, hungfs.ErrHung) {
+		kept.Failure = cause // A request of the interrupted move may still take effect.
+		return kept
+	}
+	switch claimed, err := o.claimFormerDirectory(former.binding); {
+	case errors.Is(err, errReplaced):
+		kept.Path, kept.LostPaths = "", addPath(former.LostPaths, former.Path)
+	case err != nil:
+		kept.Failure = fmt.Errorf("%w; the former log directory %s cannot be used either: %w", cause, former.Path, err)
+	default:
+		kept.lock = claimed.lock
+	}
+	return kept
+}
+
+func addPath(paths []string, path string) []string {
+	if slices.Contains(paths, path) {
+		return paths
+	}
+	return append(slices.Clip(paths), path)
 }
 
 // claim is a locked log directory.
@@ -141,65 +201,57 @@ func (o *Options) checkOwner() (owner binding, isNew bool, err error) {
 	case errors.Is(err, fs.ErrNotExist):
 		// A running node may have created a file of its upload log while the directory was being emptied.
 		isOwn := func(name string) bool {
-			return name == lockFileName || name == OwnerFileName+temporarySuffix || uploadlog.IsFileName(name)
+			return name == lockFileName || name == OwnerFileName+temporarySuffix || uploadlog.IsFileName(name) ||
+				logtail.IsFileName(name)
 		}
-		return binding{}, true, cmp.Or(markUnavailable(nodedir.CheckMounted(o.Path)),
-			nodedir.CheckEmpty(o.FS, o.Path, isOwn))
+		if err = nodedir.CheckMounted(o.Path); err == nil {
+			err = nodedir.CheckEmpty(o.FS, o.Path, isOwn)
+		}
+		if errors.Is(err, nodedir.ErrNotEmpty) {
+			err = fmt.Errorf("%w: %w", errForeign, err)
+		}
+		return binding{}, true, err
 	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.ENOTDIR):
 	case err != nil:
-		err = markUnavailable(fmt.Errorf("%w; empty the directory, or start the node without it", err))
+		err = fmt.Errorf("%w; empty the directory, or start the node without it", err)
 	case owner.Disk != o.Disk:
-		err = fmt.Errorf("the directory belongs to disk %016x, but %s is disk %016x; each data node needs its own. "+
-			"If the other disk is gone for good, empty the directory", owner.Disk, o.DataDirectory, o.Disk)
+		err = fmt.Errorf("%w: it belongs to disk %016x, but %s is disk %016x; each data node needs its own. "+
+			"If the other disk is gone for good, empty the directory and restart the node",
+			errForeign, owner.Disk, o.DataDirectory, o.Disk)
 	}
 	return owner, false, err
 }
 
-// switchDirectory makes current the directory that the disk names.
-func (o *Options) switchDirectory(current binding) error {
-	referencePath := o.FS.PathJoin(o.DataDirectory, referenceFileName)
-	former, err := o.readFile(referencePath)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		former.binding = binding{Disk: o.Disk}
-	case err != nil:
-		o.Logger.Warn("cannot tell which log directory this disk used last", "error", err)
-		return o.writeFile(referencePath, reference{binding: current})
+func (o *Options) getReferencePath() string { return o.FS.PathJoin(o.DataDirectory, referenceFileName) }
+
+// switchDirectory makes current the directory that the disk names, and returns the new content of its file.
+func (o *Options) switchDirectory(former reference, current binding) (next reference, err error) {
+	// A disk that cannot record the change must keep its files where they are.
+	if err := o.writeFile(o.getReferencePath(), former); err != nil {
+		return reference{}, err
 	}
-	if former.binding == current {
-		return nil
-	}
-	next := reference{binding: current, LostPaths: former.LostPaths}
+	next = reference{binding: current, LostPaths: former.LostPaths}
 	if former.ID != current.ID {
 		isLost, err := o.moveFiles(former.binding, current)
 		if err != nil {
-			return err
+			return reference{}, err
 		}
-		if isLost && !slices.Contains(next.LostPaths, former.Path) {
-			next.LostPaths = append(next.LostPaths, former.Path)
+		if isLost {
+			next.LostPaths = addPath(next.LostPaths, former.Path)
 		}
 	}
-	return o.writeFile(referencePath, next)
-}
-
-// ListLostDirectories returns the former log directories of a disk that Open found missing, exchanged or
-// unreadable. One of them may have the path of the current directory.
-func ListLostDirectories(options Options) []string {
-	// Open has replaced a damaged file, and a missing one lists nothing.
-	stored, _ := options.readFile(options.FS.PathJoin(options.DataDirectory, referenceFileName))
-	return stored.LostPaths
+	return next, o.writeFile(o.getReferencePath(), next)
 }
 
 func (o *Options) moveFiles(former, current binding) (isLost bool, _ error) {
 	if former.ID != 0 {
-		claimed, err := o.runClaim(func(o *Options) (claim, error) { return o.claimFormerDirectory(former) })
-		if errors.Is(err, ErrUnavailable) || errors.Is(err, hungfs.ErrHung) {
+		claimed, err := o.claimFormerDirectory(former)
+		if errors.Is(err, errLock) {
+			return false, fmt.Errorf("%w; unmount %s if its files cannot be moved", err, former.Path)
+		} else if err != nil {
 			o.Logger.Error("the former log directory is missing or was exchanged; its files count as lost",
 				"path", former.Path, "error", err)
 			return true, nil
-		} else if err != nil {
-			return false, fmt.Errorf("lock the former log directory %s; unmount it if its files cannot be moved: %w",
-				former.Path, err)
 		}
 		defer claimed.lock.Close()
 	}
@@ -207,12 +259,21 @@ func (o *Options) moveFiles(former, current binding) (isLost bool, _ error) {
 }
 
 func (o *Options) claimFormerDirectory(former binding) (claim, error) {
-	owner, err := o.readFile(o.FS.PathJoin(former.Path, OwnerFileName))
-	if err != nil || owner.ID != former.ID {
-		return claim{}, cmp.Or(markUnavailable(err), ErrUnavailable)
-	}
-	lock, err := o.FS.Lock(o.FS.PathJoin(former.Path, lockFileName))
-	return claim{former, lock}, err
+	return o.runClaim(func(o *Options) (claim, error) {
+		switch owner, err := o.readFile(o.FS.PathJoin(former.Path, OwnerFileName)); {
+		case errors.Is(err, fs.ErrNotExist):
+			return claim{}, cmp.Or(nodedir.CheckMounted(former.Path), errReplaced)
+		case err != nil:
+			return claim{}, err
+		case owner.ID != former.ID:
+			return claim{}, errReplaced
+		}
+		lock, err := o.FS.Lock(o.FS.PathJoin(former.Path, lockFileName))
+		if err != nil {
+			return claim{}, fmt.Errorf("%w: %w", errLock, err)
+		}
+		return claim{former, lock}, nil
+	})
 }
 
 func (o *Options) getDirectory(bound binding) string {

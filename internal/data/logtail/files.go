@@ -23,6 +23,11 @@ const (
 	temporaryFileName = "tail.new"
 )
 
+// IsFileName reports whether name is that of a file which a tail keeps in its directory.
+func IsFileName(name string) bool {
+	return name == FileName || name == markerFileName || name == temporaryFileName
+}
+
 // openFiles has only a reader on a read-only file system.
 type openFiles struct {
 	reader, writer, marker vfs.File

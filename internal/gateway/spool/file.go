@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"photostore/internal/base/nodedir"
 )
 
 const (
@@ -66,11 +68,10 @@ type blockAddress struct{ shard, index uint32 }
 
 // CheckOnDisk fails if the files of directory would take memory, which no budget covers.
 func CheckOnDisk(directory string) error {
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(directory, &fileSystem); err != nil {
+	if _, err := os.Stat(directory); err != nil {
 		return fmt.Errorf("open the spool directory %s: %w", directory, err)
 	}
-	if fileSystem.Type == unix.TMPFS_MAGIC || fileSystem.Type == unix.RAMFS_MAGIC {
+	if nodedir.IsInMemory(directory) {
 		return fmt.Errorf("the spool directory %s is in memory (tmpfs or ramfs), expected a disk", directory)
 	}
 	return nil
