@@ -60,9 +60,9 @@ func TestNodesRefuseEachOthersLogDirectoriesAndSurviveTheLossOfAll(t *testing.T)
 	cluster.Kill(dataNodes...)
 	cluster.SetArguments("data-1", "--log-dir", cluster.Dev.GetSSDDirectory("data-2"))
 	cluster.Start(dataNodes...)
-	for _, node := range cluster.WaitUntilSettled().LogNodes.Nodes {
-		require.True(t, node.HasLogDirectory, "each node keeps its own")
-	}
+	cluster.WaitForReadiness(dataNodes...)
+	require.Contains(t, cluster.ReadLog("data-1"), "directory="+cluster.Dev.GetSSDDirectory("data-1"))
+	cluster.WaitUntilSettled()
 	require.Contains(t, cluster.ReadLog("data-1"), "belongs to disk")
 	waitForEmptyUploadLogs(t, cluster)
 	cluster.Kill(dataNodes...)

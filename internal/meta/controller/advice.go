@@ -148,7 +148,7 @@ type nodeDiagnosis struct {
 // conditionOrder lists the conditions from the most to the least serious.
 var conditionOrder = []string{
 	"failed", "repairing", "crash loop", "down", "maintenance",
-	"full", "blocked", "stalled", "slow", "flash", "nearly full",
+	"full", "blocked", "stalled", "slow", "upload log", "flash", "nearly full",
 	"dead", "retired",
 }
 
