@@ -112,6 +112,17 @@ func TestPutCannotPrecedeEditsOnceItsAbsenceWasSeen(t *testing.T) {
 	}
 }
 
+// The receivers have the edit's event already, so the PUT's would follow it.
+func TestPutCannotPrecedeAnEditThatWasAnnounced(t *testing.T) {
+	t.Parallel()
+	p := beginEditedPut(t, model.VersioningOff)
+	p.addDestination("all", 10)
+	rule := model.NotificationRule{Destination: "all", Events: allEvents}
+	p.requireCommit(buildNotifications(p.upload.Target.Bucket, rule))
+	p.requireCommit(p.buildTagEdit())
+	require.Equal(t, model.CodeConflict, getCode(p.commitPut().Error))
+}
+
 // A policy has allowed the edit for the tags of the former version, and might deny it for those of the PUT.
 func TestPutCannotPrecedeAnEditThatDependsOnTheFormerTags(t *testing.T) {
 	t.Parallel()

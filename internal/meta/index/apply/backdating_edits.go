@@ -72,7 +72,7 @@ func (t *Transaction) findOvertakingEdits(key keyState, upload model.UploadID) *
 		// With versioning, the current version does not show every change before the upload's creation.
 		isCovered := key.bucket.Versioning == model.VersioningOff || edits.CreatedIndex <= t.batch.knownIndex
 		if edits.Upload.ID == upload && edits.PrecedingIndex <= t.batch.knownIndex && isCovered &&
-			key.replacesNullVersion() {
+			key.replacesNullVersion() && !key.bucket.HasNotificationRule(key.Key) {
 			return &edits
 		}
 	}
