@@ -73,6 +73,12 @@ func (d *delivery) run(ctx context.Context) {
 // sendStep makes one attempt. isBusy means that more is known to be left.
 func (d *delivery) sendStep(ctx context.Context, target sink) (isBusy bool, err error) {
 	queue, page, ids, err := d.readPage(ctx, target.getPageSize())
+	if len(d.pending) == 0 {
+		// A discard may have removed the only events of the last page that the destination had not accepted.
+		d.mutex.Lock()
+		d.progress.Head = d.next
+		d.mutex.Unlock()
+	}
 	if err != nil || queue == nil {
 		return false, err
 	}

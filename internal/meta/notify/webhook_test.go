@@ -162,6 +162,26 @@ func TestDiscardRemovesTheEventThatAReceiverRefuses(t *testing.T) {
 	f.requireEvents(receiver, 14)
 }
 
+func TestDiscardOfTheLastPendingEventAcknowledgesThoseBehindIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	receiver := &notifytest.Receiver{ChooseStatus: func(document *notifytest.Document) int {
+		if len(document.Records) > 0 && document.Records[0].S3.Object.Key == "key-0" {
+			return http.StatusBadRequest
+		}
+		return http.StatusOK
+	}}
+	destination := buildWebhook("worker", f.serveReceiver(receiver))
+	destination.Webhook.BatchSize, destination.Webhook.ConnectionCount = 1, 64
+	f.addDestination(destination)
+	f.putObjects(2)
+	f.startTerm()
+	f.waitForStatus(0, isFailing)
+	f.requireEvents(receiver, 1)
+	f.commit(indexcmd.Command{UpdateDestination: &indexcmd.UpdateDestination{Name: "worker", DiscardCount: 1}})
+	f.waitForStatus(0, isDrained)
+}
+
 func TestWebhookVerifiesTLSFollowsNoRedirectAndShowsNoSecret(t *testing.T) {
 	t.Parallel()
 	f, receiver := newFixture(t), new(notifytest.Receiver)
