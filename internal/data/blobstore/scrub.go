@@ -24,6 +24,9 @@ type scrubCursor struct {
 	// since the Unix epoch, or zero if unknown.
 	StartedAt     int64 `cbor:"700,keyasint,omitempty"`
 	VerifiedSince int64 `cbor:"701,keyasint,omitempty"`
+	// LastSegment ends the pass. It was the newest segment when the pass began, so every record in a later one has
+	// been written since, or verified by the compaction that moved it. Zero means that it is not set yet.
+	LastSegment segment.Number `cbor:"1452,keyasint,omitempty"`
 
 	// remaining holds the live records of Segment from Offset on, or none before the segment's first step.
 	remaining    []segment.Entry
@@ -84,8 +87,7 @@ func (s *Store) ScrubStep() (Progress, error) {
 	if cursor.remaining = cursor.remaining[len(run):]; len(cursor.remaining) > 0 {
 		cursor.Offset = cursor.remaining[0].Offset
 	} else {
-		cursor.remaining, cursor.Offset = nil, 0
-		cursor.Segment, progress.Done = s.findNextSegment(cursor.Segment)
+		progress.Done = s.advanceScrubSegment()
 	}
 	if progress.Done {
 		cursor.VerifiedSince = cursor.StartedAt
@@ -114,16 +116,26 @@ func (s *Store) containsRecord(e segment.Entry) bool {
 	return s.catalog.ContainsRecord(e)
 }
 
-// findNextSegment returns the first segment after previous, or wraps around to zero.
-func (s *Store) findNextSegment(previous segment.Number) (next segment.Number, wrapped bool) {
+// advanceScrubSegment moves the cursor to the next segment of the pass, or wraps around to zero. The caller holds
+// maintenanceMutex.
+func (s *Store) advanceScrubSegment() (wrapped bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	cursor := &s.scrubCursor
+	var next, newest segment.Number
 	for number := range s.catalog.Segments {
-		if number > previous && (next == 0 || number < next) {
+		if newest = max(newest, number); number > cursor.Segment && (next == 0 || number < next) {
 			next = number
 		}
 	}
-	return next, next == 0
+	if cursor.Segment == 0 || cursor.LastSegment == 0 {
+		cursor.LastSegment = newest
+	}
+	if next > cursor.LastSegment {
+		next = 0
+	}
+	cursor.Segment, cursor.Offset, cursor.remaining = next, 0, nil
+	return next == 0
 }
 
 // loadScrubCursor restores the position. Without a valid file, the scrub starts from the beginning.

@@ -24,3 +24,26 @@ func TestScrubOfASmallStoreEndsDespiteRestarts(t *testing.T) {
 	}
 	require.EqualValues(t, 1, store.GetUsage().CorruptBlobs)
 }
+
+func TestScrubPassEndsWhileWritesOutrunIt(t *testing.T) {
+	t.Parallel()
+	options, generator := Options{FS: vfs.NewMem(), minSegmentBytes: 64 << 10}, newBlobGenerator(1)
+	store := openStore(t, options)
+	const oldBlobCount = 40
+	oldBlobs := putBlobs(t, store, generator, oldBlobCount, 5000)
+	flipRecordByte(t, store, oldBlobs[oldBlobCount-1].Ref.ID, 1000)
+	for stepCount := 0; ; stepCount++ {
+		require.Less(t, stepCount, 2*oldBlobCount, "the pass follows the writer")
+		progress, err := store.ScrubStep()
+		require.NoError(t, err)
+		if progress.Done {
+			break
+		}
+		putBlobs(t, store, generator, 32, 5000)
+		if stepCount%2 == 1 {
+			require.NoError(t, store.Close())
+			store = openStore(t, options)
+		}
+	}
+	require.EqualValues(t, 1, store.GetUsage().CorruptBlobs)
+}
