@@ -3,7 +3,9 @@ package objects
 import (
 	"context"
 	"io"
+	"slices"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/gateway/admission"
 	"photostore/internal/gateway/dataclient"
@@ -15,7 +17,9 @@ import (
 type Reader struct {
 	// ctx belongs to the request, which the reader does not outlive.
 	ctx   context.Context
-	blobs Blobs
+	store *Store
+	// bucketName is empty unless FollowRewrites has set it.
+	bucketName string
 	// memory is empty while the reader continues in ranges of maxUnmeteredSize.
 	memory reservation
 	// limit and blobSize are those of the first reservation, and outlast its release.
@@ -25,6 +29,8 @@ type Reader struct {
 	isCopySource bool
 
 	object *model.Object
+	// readOffset is the offset in object at which current ends, and endOffset that at which the range does.
+	readOffset, endOffset int64
 	// nextIndex is the first blob for which no fetch has started. The range covers unrequestedSize
 	// more bytes, from offset in that blob.
 	nextIndex       int
@@ -70,25 +76,13 @@ func (s *Store) openReader(
 		return nil, model.Errorf(model.CodeInvalidArgument,
 			"%d bytes from offset %d are outside an object of %d bytes", length, offset, object.Size)
 	}
-	*reader = Reader{ctx: ctx, blobs: s.blobs, object: object, unrequestedSize: length, isCopySource: isCopySource}
+	*reader = Reader{ctx: ctx, store: s, readOffset: offset, endOffset: offset + length, isCopySource: isCopySource}
 	if length == 0 {
 		return reader, nil
 	}
-	var largestSize, startOffset int64
-	for index, blob := range object.Blobs {
-		endOffset := startOffset + int64(object.Seals.GetSeal(index).GetContentSize(blob))
-		if startOffset <= offset && offset < endOffset {
-			reader.nextIndex, reader.offset = index, offset-startOffset
-		}
-		if overlap := min(endOffset, offset+length) - max(startOffset, offset); overlap > 0 {
-			bound := dataclient.ComputeExtentBound(int(overlap), int(endOffset-startOffset))
-			largestSize = max(largestSize, int64(bound))
-		}
-		startOffset = endOffset
-	}
-	if startOffset != object.Size {
-		return nil, model.Errorf(model.CodeInternal,
-			"the manifest has %d bytes of blobs for an object of %d bytes", startOffset, object.Size)
+	largestSize, err := reader.locateRange(object)
+	if err != nil {
+		return nil, err
 	}
 	reservedSize, transferred, byteCost := largestSize, directionDownload, int64(1)
 	if isCopySource {
@@ -98,7 +92,6 @@ func (s *Store) openReader(
 	if err := s.memory.admitTransfer(ctx, length, byteCost); err != nil {
 		return nil, err
 	}
-	var err error
 	reader.memory, err = s.memory.reserveBlob(ctx, transferred, reservedSize, false)
 	if err != nil {
 		return nil, err
@@ -110,6 +103,57 @@ func (s *Store) openReader(
 		return nil, reader.err
 	}
 	return reader, nil
+}
+
+// locateRange finds the rest of the range in the blobs of object, and returns the memory that the largest one needs.
+func (r *Reader) locateRange(object *model.Object) (largestSize int64, _ error) {
+	r.object, r.unrequestedSize = object, r.endOffset-r.readOffset
+	var startOffset int64
+	for index, blob := range object.Blobs {
+		endOffset := startOffset + int64(object.Seals.GetSeal(index).GetContentSize(blob))
+		if startOffset <= r.readOffset && r.readOffset < endOffset {
+			r.nextIndex, r.offset = index, r.readOffset-startOffset
+		}
+		if overlap := min(endOffset, r.endOffset) - max(startOffset, r.readOffset); overlap > 0 {
+			bound := dataclient.ComputeExtentBound(int(overlap), int(endOffset-startOffset))
+			largestSize = max(largestSize, int64(bound))
+		}
+		startOffset = endOffset
+	}
+	if startOffset != object.Size {
+		return 0, model.Errorf(model.CodeInternal,
+			"the manifest has %d bytes of blobs for an object of %d bytes", startOffset, object.Size)
+	}
+	return largestSize, nil
+}
+
+// FollowRewrites lets the reader outlast the grace period although its version gets new blobs, as in a re-encryption.
+func (r *Reader) FollowRewrites(bucketName string) { r.bucketName = bucketName }
+
+// switchToNewBlobs follows a failed read. It reports whether the version still exists and has other blobs now.
+func (r *Reader) switchToNewBlobs() bool {
+	former := r.object
+	if r.bucketName == "" || r.ctx.Err() != nil {
+		return false
+	}
+	result, _, err := r.store.index.Query(admission.WithTransferInProgress(r.ctx), indexquery.Query{
+		Resolve: &indexquery.ResolveQuery{Bucket: r.bucketName, Key: former.Key, Version: former.Version},
+	})
+	// A restore can assign the ID of a version again.
+	current := result.Object
+	if err != nil || current == nil || current.Size != former.Size || current.MD5 != former.MD5 ||
+		current.ModifiedAt != former.ModifiedAt || slices.Equal(current.Blobs, former.Blobs) {
+		return false
+	}
+	r.discardFetches()
+	largestSize, err := r.locateRange(current)
+	// The new blobs ignore the parts of a multipart object, so they can be larger. A download then reserves again,
+	// and a copy keeps what it has, because its destination uses that too.
+	if largestSize > r.blobSize && !r.isCopySource {
+		r.memory.releaseMemory()
+		r.blobSize = largestSize
+	}
+	return err == nil
 }
 
 // blobRange is a range of one blob's content.
@@ -145,11 +189,20 @@ func (r *Reader) readRange(selected blobRange) (dataclient.Extent, error) {
 		ctx = admission.WithTransferInProgress(ctx)
 	}
 	mayBeCoded := r.object.StorageClass.IsCoded()
-	return r.blobs.ReadBlob(ctx, selected.blob, selected.seal, selected.offset, selected.length, mayBeCoded)
+	return r.store.blobs.ReadBlob(ctx, selected.blob, selected.seal, selected.offset, selected.length, mayBeCoded)
 }
 
 // advanceBlob replaces the current blob with the next, or sets r.err.
 func (r *Reader) advanceBlob() {
+	for r.fetchNextBlob(); model.CodeOf(r.err) == model.CodeUnavailable && r.switchToNewBlobs(); {
+		r.err = nil
+		r.fetchNextBlob()
+	}
+	r.unread = r.current.Bytes
+	r.readOffset += int64(len(r.unread))
+}
+
+func (r *Reader) fetchNextBlob() {
 	r.current.Release()
 	r.current = dataclient.Extent{}
 	if len(r.fetches) == 0 && r.unrequestedSize > 0 {
@@ -175,7 +228,6 @@ func (r *Reader) advanceBlob() {
 	default:
 		r.err = io.EOF
 	}
-	r.unread = r.current.Bytes
 }
 
 // waitForSpooledOutput releases the memory while a slow client receives the blobs that have been
@@ -250,11 +302,16 @@ func (r *Reader) WriteTo(writer io.Writer) (writtenSize int64, err error) {
 
 // Close waits for the fetches in flight and releases the reader's memory. It returns nil.
 func (r *Reader) Close() error {
+	r.discardFetches()
+	r.current.Release()
+	r.memory.releaseMemory()
+	r.current, r.unread, r.unrequestedSize = dataclient.Extent{}, nil, 0
+	return nil
+}
+
+func (r *Reader) discardFetches() {
 	for _, outcome := range r.fetches {
 		(<-outcome).extent.Release()
 	}
-	r.current.Release()
-	r.memory.releaseMemory()
-	r.fetches, r.current, r.unread, r.unrequestedSize = nil, dataclient.Extent{}, nil, 0
-	return nil
+	r.fetches = nil
 }

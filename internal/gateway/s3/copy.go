@@ -104,7 +104,15 @@ func (h *Handler) openCopySource(r *request, source copySource, selected byteRan
 			"the copy has %d bytes, and the limit for one request is %d: use UploadPartCopy", selected.length,
 			int64(maxPayloadSize))
 	}
-	return h.objects.OpenCopySource(r.Context(), source.object, selected.offset, selected.length)
+	return h.openSourceRange(r, source, selected)
+}
+
+func (h *Handler) openSourceRange(r *request, source copySource, selected byteRange) (*objects.Reader, error) {
+	reader, err := h.objects.OpenCopySource(r.Context(), source.object, selected.offset, selected.length)
+	if err == nil {
+		reader.FollowRewrites(source.bucket.Name)
+	}
+	return reader, err
 }
 
 // parseDirective reports whether a copy takes an attribute from the request and not from the source.
@@ -231,7 +239,7 @@ func (h *Handler) storeCopy(
 	var reader *objects.Reader
 	if replacesSource && hasAlgorithm && !needsSealing {
 		put.Original, algorithm = source.object, model.ChecksumNone
-		reader, err = h.objects.OpenCopySource(r.Context(), source.object, 0, source.object.Size)
+		reader, err = h.openSourceRange(r, source, byteRange{length: source.object.Size})
 	} else {
 		reader, err = h.openCopySource(r, source, byteRange{length: source.object.Size})
 	}

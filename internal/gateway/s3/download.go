@@ -136,6 +136,7 @@ func (h *Handler) getObject(r *request) error {
 			return err
 		}
 		defer reader.Close()
+		reader.FollowRewrites(r.bucket.Name)
 	}
 	h.setLockHeaders(r)
 	r.writeObjectHeaders(selected, overrides)
