@@ -55,6 +55,8 @@ type collectionState struct {
 	sweepFloor model.Generation
 	auditCount int
 	auditAt    time.Time
+	// spreadWindow is the one from which the due times of the sweeps, audits and deletions were drawn.
+	spreadWindow time.Duration
 	// dropping holds the partitions that have a collectDrop task.
 	dropping         map[model.PartitionID]struct{}
 	hasNewAssignment bool
@@ -83,6 +85,7 @@ func (r *Reconciler) describeCollection() wire.CollectionProgress {
 // planCollection turns a new floor, a new assignment and the passing of time into tasks.
 func (r *Reconciler) planCollection() {
 	c := &r.collection
+	c.followSpreadWindow(r.Clock(), r.getSpreadWindow())
 	if !r.settings.CollectionEnabled {
 		// A comparison leaves its garbage on the disk meanwhile, also in generations that were already
 		// swept. An audit finds it as soon as collection is on.
@@ -113,6 +116,23 @@ func (r *Reconciler) planCollection() {
 	}
 	if len(c.tasks) > taskCount {
 		c.sortTasks()
+	}
+}
+
+// followSpreadWindow shortens the remaining delays in proportion when the grace period is lowered.
+func (c *collectionState) followSpreadWindow(now time.Time, window time.Duration) {
+	former := c.spreadWindow
+	if c.spreadWindow = window; window >= former {
+		return
+	}
+	shortenDelay := func(dueAt *time.Time) {
+		if delay := dueAt.Sub(now); delay > 0 {
+			*dueAt = now.Add(time.Duration(float64(delay) * float64(window) / float64(former)))
+		}
+	}
+	shortenDelay(&c.deletionsDueAt)
+	for _, task := range c.tasks {
+		shortenDelay(&task.dueAt)
 	}
 }
 

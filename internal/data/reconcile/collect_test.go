@@ -189,3 +189,16 @@ func TestMovedPartitionLosesItsIndexedBlobsAtOnceAndItsOrphansBelowTheFloor(t *t
 	f.passGrace()
 	f.requireConverged()
 }
+
+func TestLowerGracePeriodAppliesToThePlannedCollection(t *testing.T) {
+	f := newFixture(t, 2)
+	refs := f.writeBlobs(40, 100)
+	f.passGrace()
+	f.settings.GCGrace = 10_000 * testGrace
+	f.passGenerations(2)
+	f.writeOrphan(100)
+	f.purgeBlobs(refs[:10]...)
+	f.settings.GCGrace = testGrace
+	f.passGrace()
+	f.requireConverged()
+}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -62,14 +63,22 @@ func (n *Node) evictCheckpoints() bool {
 // isBelowReserve requires a quarter more than the reserve to end a shortage, so that one compaction
 // does not switch the state back and forth.
 func isBelowReserve(usage vfs.DiskUsage, reserveBytes uint64, wasBelow bool) bool {
-	if reserveBytes == 0 {
-		reserveBytes = min(max(usage.TotalBytes/reserveDiskDivisor, minReserveBytes),
-			maxReserveBytes, usage.TotalBytes/4)
-	}
-	if wasBelow {
+	if reserveBytes = computeReserve(usage, reserveBytes); wasBelow {
 		reserveBytes += reserveBytes / 4
 	}
 	return usage.AvailBytes < reserveBytes
+}
+
+func computeReserve(usage vfs.DiskUsage, configuredBytes uint64) uint64 {
+	return cmp.Or(configuredBytes,
+		min(max(usage.TotalBytes/reserveDiskDivisor, minReserveBytes), maxReserveBytes, usage.TotalBytes/4))
+}
+
+// computeSnapshotSpareBytes leaves half of the reserve to the log and to compactions. With all of it, no member could
+// be replaced by one with an equal disk while the index is at its reserve.
+func (n *Node) computeSnapshotSpareBytes() int64 {
+	usage, _ := n.config.FS.GetDiskUsage(n.config.Directory) // The copy repeats the call, and reports its error.
+	return int64(computeReserve(usage, n.config.ReserveBytes) / 2)
 }
 
 func (n *Node) truncateLog(usage vfs.DiskUsage, isDiskLow bool) error {

@@ -206,6 +206,7 @@ func (n *Node) fetchSnapshot(address string) {
 		FS: n.config.FS, Client: n.client, Verifier: n.config.Verifier, CallTimeout: timeout,
 		AbortsSlowTransfer: timeout < maxFetchTimeout, RefreshInterval: snapshotRefreshInterval,
 		PrefersRecordedSource: n.fetchTimeout == 0, Logger: n.config.Logger, ID: n.receiverID,
+		SpareBytes: n.computeSnapshotSpareBytes(),
 	}
 	n.fetchTimeout = timeout
 	var record replica.Record

@@ -134,7 +134,7 @@ func StageBackup(
 	}
 	read := newLocalReader(fileSystem, fileSystem.PathJoin(directory, filesDirectory))
 	// A backup may be on a hard disk, which reads one file at a time fastest.
-	if err := copyFiles(ctx, read, files, fileSystem, stagedDirectory, 1, verifyFile); err != nil {
+	if err := copyFiles(ctx, read, files, fileSystem, stagedDirectory, 1, 0, verifyFile); err != nil {
 		return model.AppliedPosition{}, err
 	}
 	return model.AppliedPosition{Index: backup.Index, Record: backup.Record}, nil

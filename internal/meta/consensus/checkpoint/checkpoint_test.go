@@ -235,6 +235,18 @@ func TestFetchThatDoesNotFitWritesNothing(t *testing.T) {
 	require.Len(t, server.source.leases, 1)
 }
 
+func TestFetchLeavesItsSpareBytesFree(t *testing.T) {
+	server, disk := startTestServer(t), vfs.NewMem()
+	receiver := server.newReceiver(disk)
+	receiver.SpareBytes = 1 << 30
+	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 30})
+	_, err := receiver.Fetch(t.Context(), server.address, "staged")
+	require.Equal(t, model.CodeDiskFull, model.CodeOf(err))
+	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 2 << 30})
+	_, err = receiver.Fetch(t.Context(), server.address, "staged")
+	require.NoError(t, err)
+}
+
 func TestFetchDiscardsACopyWithACorruptFile(t *testing.T) {
 	server, disk := startTestServer(t), vfs.NewMem()
 	receiver := server.newReceiver(disk)

@@ -46,7 +46,7 @@ func newLocalReader(fileSystem vfs.FS, directory string) chunkReader {
 // verifyFile for each of files, while it copies others.
 func copyFiles(
 	ctx context.Context, read chunkReader, files []wire.CheckpointFile, fileSystem vfs.FS, directory string,
-	workerCount int, verifyFile func(context.Context, wire.CheckpointFile) error,
+	workerCount int, spareBytes int64, verifyFile func(context.Context, wire.CheckpointFile) error,
 ) error {
 	if err := fileSystem.MkdirAll(directory, directoryMode); err != nil {
 		return err
@@ -58,7 +58,7 @@ func copyFiles(
 	if err != nil {
 		return err
 	}
-	if err := checkFreeSpace(fileSystem, directory, missing); err != nil {
+	if err := checkFreeSpace(fileSystem, directory, missing, spareBytes); err != nil {
 		return err
 	}
 	isMissing := map[string]bool{}
@@ -101,13 +101,13 @@ func listMissingFiles(fileSystem vfs.FS, directory string, files []wire.Checkpoi
 	return missing, nil
 }
 
-// checkFreeSpace refuses a copy that would fill the disk under the log and the old index.
-func checkFreeSpace(fileSystem vfs.FS, directory string, files []wire.CheckpointFile) error {
+// checkFreeSpace refuses a copy that would fill the disk under the log and the old index, which need spareBytes.
+func checkFreeSpace(fileSystem vfs.FS, directory string, files []wire.CheckpointFile, spareBytes int64) error {
 	usage, err := fileSystem.GetDiskUsage(directory)
 	if err != nil {
 		return err
 	}
-	if neededBytes := sumSizes(files); neededBytes > int64(usage.AvailBytes) {
+	if neededBytes := sumSizes(files) + spareBytes; len(files) > 0 && neededBytes > int64(usage.AvailBytes) {
 		return model.Errorf(model.CodeDiskFull, "the copy needs %d more bytes in %s, and %d are free",
 			neededBytes, directory, usage.AvailBytes)
 	}

@@ -39,6 +39,8 @@ type Receiver struct {
 	RefreshInterval time.Duration
 	// PrefersRecordedSource makes Fetch continue a large transfer from its own source, whichever address it is given.
 	PrefersRecordedSource bool
+	// SpareBytes is the space that must remain free after a copy.
+	SpareBytes int64
 	// Logger, if set, receives the progress of Fetch.
 	Logger *slog.Logger
 }
@@ -94,7 +96,7 @@ func (r Receiver) download(
 		return fmt.Errorf("checkpoint of the member at %s: %w: %w", address, errCorruptCopy, err)
 	}
 	err := copyFiles(copyCtx, newChunkWindow().limitReader(read), checkpoint.Files, r.FS, directory, maxWindowSize,
-		func(ctx context.Context, file wire.CheckpointFile) error {
+		r.SpareBytes, func(ctx context.Context, file wire.CheckpointFile) error {
 			err := r.Verifier.VerifyFile(ctx, r.FS, r.FS.PathJoin(directory, file.Name))
 			if err == nil && options.onVerified != nil {
 				options.onVerified(file)

@@ -70,6 +70,9 @@ func (t *Transaction) updateSettings(command *indexcmd.UpdateSettings) error {
 	if isCollectionStarting {
 		settings.PossibleLossAt = 0
 	}
+	if !t.Settings.IndexFull {
+		t.UsedReserveBytes = 0
+	}
 	previous := t.Settings
 	t.Settings = settings
 	t.updateClosure(command)

@@ -75,6 +75,9 @@ func (t *Transaction) createBucket(bucket model.Bucket) error {
 	if err := t.validateBucket(&bucket); err != nil {
 		return err
 	}
+	if err := takeReserveForRecord(t, nil, &bucket); err != nil {
+		return err
+	}
 	bucket.ID, bucket.CreatedAt = model.BucketID(t.assignID()), t.batch.time
 	t.storeBucket(&bucket)
 	return nil
@@ -237,6 +240,12 @@ func (t *Transaction) updateBucket(command *indexcmd.UpdateBucket) error {
 	if err := t.validateBucket(&bucket); err != nil {
 		return err
 	}
+	// The small documents of a bucket are few, and one of them blocks public access.
+	if len(command.Document) > maxSmallDocumentSize || command.Inventory != nil {
+		if err := takeReserveForRecord(t, previous, &bucket); err != nil {
+			return err
+		}
+	}
 	if command.SetLifecycle {
 		t.limitMaxWallTime(bucket.Lifecycle)
 	}
@@ -290,6 +299,9 @@ func (t *Transaction) createAccessKey(key model.AccessKey) error {
 	if len(t.AccessKeys) >= maxAccessKeyCount {
 		return model.Errorf(model.CodeInvalidRequest,
 			"the cluster has %d access keys, which is the limit", maxAccessKeyCount)
+	}
+	if err := takeReserveForRecord(t, nil, &key); err != nil {
+		return err
 	}
 	key.CreatedAt = t.batch.time
 	if t.Format < model.Format6 {

@@ -49,9 +49,14 @@ func (t *Transaction) changeVersion(m *mutation, prepare func() error) (result i
 	if err := t.checkMutation(m); err != nil {
 		return result, err
 	}
+	reserveBytes, err := t.checkMutationReserve(m)
+	if err != nil {
+		return result, err
+	}
 	if err := prepare(); err != nil {
 		return result, err
 	}
+	t.UsedReserveBytes += reserveBytes
 	var version *model.Object
 	switch {
 	case m.added != nil:

@@ -9,6 +9,8 @@ import (
 	"photostore/internal/meta/index/rows"
 )
 
+var errPartIdle = model.Errorf(model.CodeUnavailable, "the part was idle for longer than the grace period")
+
 func (t *Transaction) findActiveUpload(ref indexcmd.UploadRef) (*rows.Upload, error) {
 	upload, err := t.FindUpload(&t.Reader, ref)
 	if err == nil && upload.Upload.Completed != nil {
@@ -107,6 +109,11 @@ func (t *Transaction) putPart(command *indexcmd.PutPart) (result indexcmd.Comman
 	}
 	if err := upload.CheckCapacity(); err != nil {
 		return result, err
+	}
+	// expireUpload releases all staged blobs at once, so the first one shows it.
+	if t.Format >= model.Format6 && len(part.Blobs) > 1 &&
+		t.Get(rows.EncodeStagedKey(command.Upload.ID, part.Blobs[0].ID)) == nil {
+		return result, errPartIdle
 	}
 	key := rows.EncodePartKey(command.Upload.ID, part.Number)
 	replaced := rows.DecodeRecord[model.Part](&t.Reader, t.Get(key))
@@ -245,6 +252,31 @@ func (t *Transaction) abortUpload(ref indexcmd.UploadRef) error {
 	return err
 }
 
+// expireUpload ends an expired upload, or else releases the blobs of its interrupted parts. upload may be nil.
+func (t *Transaction) expireUpload(upload *rows.Upload) {
+	switch {
+	case upload == nil:
+	case t.IsUploadExpired(upload):
+		t.discardUpload(upload)
+	case t.HasInterruptedParts(&t.Reader, upload):
+		blobCount, byteCount := t.releaseStagedBlobs(upload)
+		if upload.BlobCount -= blobCount; upload.Upload.IsCounted {
+			t.growUpload(upload, model.Footprint{Bytes: -byteCount})
+		}
+		t.setRecord(upload.EncodeKey(), upload) // This is no activity, so LastActive stays.
+	}
+}
+
+func (t *Transaction) releaseStagedBlobs(upload *rows.Upload) (blobCount int, byteCount int64) {
+	for key, value := range t.ScanPrefix(rows.TableStaged.EncodeNumber(uint64(upload.Upload.ID))) {
+		blob := t.DecodeBlob(key, value)
+		t.scheduleBlobDeletion(blob)
+		t.deleteRow(key)
+		blobCount, byteCount = blobCount+1, byteCount+rows.MeasureStagedBlob(blob)
+	}
+	return blobCount, byteCount
+}
+
 // discardUpload removes an upload that has become no object.
 func (t *Transaction) discardUpload(upload *rows.Upload) {
 	t.recordDiscardedPut(upload)
@@ -267,10 +299,7 @@ func (t *Transaction) removeUpload(upload *rows.Upload) {
 		t.scheduleBlobDeletion(rows.DecodeRecord[model.Part](&t.Reader, value).Blobs...)
 		t.deleteRow(key)
 	}
-	for key, value := range t.ScanPrefix(rows.TableStaged.EncodeNumber(id)) {
-		t.scheduleBlobDeletion(t.DecodeBlob(key, value))
-		t.deleteRow(key)
-	}
+	t.releaseStagedBlobs(upload)
 	t.growUpload(upload, model.Footprint{}.Subtract(upload.Upload.GetFootprint()))
 	t.deleteRow(upload.EncodeKey())
 	if upload.Upload.IsInternal {

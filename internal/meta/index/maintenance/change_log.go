@@ -12,15 +12,21 @@ import (
 const (
 	// maxChangeLogBytes holds about four million changes.
 	maxChangeLogBytes = 256 << 20
+	// maxFullIndexLogBytes applies at the reserve, where a removal must free more than it records.
+	maxFullIndexLogBytes = 16 << 20
 	// A log that exceeds a limit is cut by 1/trimDivisor of it, which keeps the range deletions few.
 	trimDivisor = 8
 )
 
 // planChangeLog bounds the age and the size of the change log. Ages are measured by the uptime, which no clock steps.
 func (p *Planner) planChangeLog(v *query.View) (steps []*indexcmd.Maintenance) {
+	maxBytes := uint64(maxChangeLogBytes)
+	if v.Settings.IndexFull {
+		maxBytes = maxFullIndexLogBytes
+	}
 	// A pass of erasure counts for what was deleted before the previous pass. A record that is dropped within less than
 	// one interval therefore does not delay the erasure of its key.
-	if trim := planTrim(v, p.ErasureInterval*3/4, maxChangeLogBytes); trim != nil {
+	if trim := planTrim(v, p.ErasureInterval*3/4, maxBytes); trim != nil {
 		steps = append(steps, &indexcmd.Maintenance{TrimChanges: trim})
 	}
 	return steps

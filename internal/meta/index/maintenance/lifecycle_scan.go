@@ -100,7 +100,7 @@ func (s *lifecycleScan) startScan(v *query.View, listSplitKeys func() ([][]byte,
 func (p *Planner) planLifecycle(v *query.View, elapsed time.Duration) (steps []*indexcmd.Maintenance) {
 	s := &p.lifecycle
 	if !s.schedule.isRunning && (s.configVersion != v.ConfigVersion || s.finishedIndex < s.requestedIndex) {
-		s.schedule.startTime = elapsed
+		s.schedule.isPausing = false
 	}
 	s.schedule.runStep(v, elapsed, func() bool {
 		if len(s.shards) == 0 {
@@ -184,7 +184,11 @@ func (s *lifecycleShard) scanRange(v *query.View, keys keyRange, maxStepCount in
 		context := position.context
 		context.hasOlder = cursor.IsValid() && cursor.GetKey() == row.Key
 		target := indexcmd.ObjectKey{Bucket: bucket.ID, Key: row.Key}
-		if isSelectedByAnyRule(bucket.Lifecycle, &row.Object, context, &v.Header) {
+		// A marker frees nothing, and would take what remains for the clients' deletes.
+		onlyAddsMarker := row.IsCurrent && (bucket.Versioning == model.VersioningEnabled ||
+			(bucket.Versioning == model.VersioningSuspended && !row.IsNullVersion))
+		if (!onlyAddsMarker || !v.Settings.IndexFull) &&
+			isSelectedByAnyRule(bucket.Lifecycle, &row.Object, context, &v.Header) {
 			expiry := &indexcmd.ExpireVersion{Target: target, KnownIndex: position.knownIndex}
 			if !row.IsCurrent {
 				expiry.Version, position.expiredVersion = row.Version, row.Version

@@ -126,7 +126,8 @@ func (p *Planner) planUploads(v *query.View, steps *[]*indexcmd.Maintenance) (is
 	}
 	first, last := rows.TableUnlistedUpload, rows.TableUpload
 	p.uploadCursor = scanStep(v, p.uploadCursor, first, last, func(_, value []byte) bool {
-		if upload := rows.DecodeRecord[rows.Upload](&v.Reader, value); isExpired(upload) {
+		upload := rows.DecodeRecord[rows.Upload](&v.Reader, value)
+		if isExpired(upload) || v.HasInterruptedParts(&v.Reader, upload) {
 			*steps = append(*steps, &indexcmd.Maintenance{ExpireUpload: new(upload.GetRef())})
 			uploadCount++
 			blobCount += upload.BlobCount
@@ -155,19 +156,21 @@ func scanStep(v *query.View, cursor []byte, first, last rows.Table, visit func(k
 // scanSchedule repeats a scan that takes several steps, with a pause of at least one generation.
 type scanSchedule struct {
 	isRunning bool
-	// startTime is when the running scan began, or when the next one is due.
-	startTime time.Duration
+	// startTime and endTime belong to the last scan, if isPausing. The pause is not stored, because the grace period
+	// may change during it.
+	startTime, endTime time.Duration
+	isPausing          bool
 }
 
 func (s *scanSchedule) runStep(v *query.View, elapsed time.Duration, step func() (isFinished bool)) {
 	if !s.isRunning {
-		if elapsed < s.startTime {
+		pause := max(v.GetGenerationInterval(), scanPauseFactor*(s.endTime-s.startTime))
+		if s.isPausing && elapsed-s.endTime < min(pause, maxScanPause) {
 			return
 		}
 		s.isRunning, s.startTime = true, elapsed
 	}
 	if step() {
-		pause := max(v.GetGenerationInterval(), scanPauseFactor*(elapsed-s.startTime))
-		s.isRunning, s.startTime = false, elapsed+min(pause, maxScanPause)
+		s.isRunning, s.isPausing, s.endTime = false, true, elapsed
 	}
 }

@@ -111,6 +111,8 @@ type Header struct {
 
 	// AgeLimits needs model.Format6.
 	AgeLimits AgeLimits `cbor:"1450,keyasint,omitempty"`
+	// UsedReserveBytes estimates the growth since model.Settings.IndexFull was set, and needs model.Format6.
+	UsedReserveBytes int64 `cbor:"1453,keyasint,omitempty"`
 }
 
 // LimitByClusterTime returns timestamp, but from model.Format5 on at most the cluster time.
