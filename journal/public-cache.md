@@ -14,7 +14,7 @@ because nginx turns them into GETs. A photo service needs a cache, so users woul
 | A second server that sends only the path | Chosen. The gateway's answer to an anonymous request is the decision, so nginx needs no knowledge of signatures or policies |
 | Purge on events | Not built. Free nginx has no purge, and a lost purge would leave a photo public. A fixed expiry needs no other process |
 
-The expiry is 50 s, so that the promise of one minute also covers a response header that takes 9 s and nginx's whole seconds. A revalidation transfers no photo.
+The expiry is 50 s, so that the promise of one minute also covers a response header that takes 9 s and nginx's whole seconds. Each expiry [transfers the photo again](bugs/cache-validators.md).
 Refusals are cached for a second, because that replaces the photo's file, which repeated requests would otherwise keep on the disk.
 
 ## What failed

@@ -135,7 +135,7 @@ func (c client) TestNginxCacheSharesOnlyAnonymousResponses(t *testing.T) {
 
 func (c client) TestNginxCacheServesNothingAfterItsExpiry(t *testing.T) {
 	cache := c.startNginxCache(t)
-	for _, name := range []string{"private", "deleted", "denied", "replaced", "unchanged"} {
+	for _, name := range []string{"private", "deleted", "denied", "replaced", "relabeled", "unchanged"} {
 		c.send("PUT", "renditions/"+name, "content of "+name, "x-amz-acl: public-read",
 			"Cache-Control: max-age=31536000, stale-if-error=3600, stale-while-revalidate=3600").expectStatus(200)
 		cache.waitForHit("renditions/"+name, "content of "+name)
@@ -143,6 +143,8 @@ func (c client) TestNginxCacheServesNothingAfterItsExpiry(t *testing.T) {
 	c.send("PUT", "renditions/private?acl", "", "x-amz-acl: private").expectStatus(200)
 	c.send("DELETE", "renditions/deleted", "").expectStatus(204)
 	c.send("PUT", "renditions/replaced", "new", "x-amz-acl: public-read").expectStatus(200)
+	c.send("PUT", "renditions/relabeled", "content of relabeled", "x-amz-acl: public-read", "Content-Type: image/png").
+		expectStatus(200)
 	c.send("PUT", "?policy", `{"Statement": [{"Effect": "Deny", "Principal": "*", "Action": "s3:GetObject",
 		"Resource": "arn:aws:s3:::`+c.bucket+`/renditions/denied"}]}`).expectStatus(204)
 
@@ -157,10 +159,26 @@ func (c client) TestNginxCacheServesNothingAfterItsExpiry(t *testing.T) {
 		})
 	}
 	c.sendToURL("GET", cache.url+"renditions/replaced", "").expectBody("new")
+	c.sendToURL("GET", cache.url+"renditions/relabeled", "").expectHeader("Content-Type", "image/png")
 	c.sendToURL("GET", cache.url+"renditions/unchanged", "").expectBody("content of unchanged").
-		expectHeader("X-Cache", "REVALIDATED").expectHeader("Cache-Control", "public, max-age=60")
+		expectHeader("X-Cache", "EXPIRED").expectHeader("Cache-Control", "public, max-age=60")
 
 	cache.isOriginDown.Store(true)
 	time.Sleep(cacheExpiry + 2*time.Second)
 	c.sendToURL("GET", cache.url+"renditions/unchanged", "").expectStatus(502)
+}
+
+// Two photos of one second have the same date, and only a gateway knows whether a key had two.
+func (c client) TestNginxCacheValidatesOnlyByEntityTag(t *testing.T) {
+	const key = "renditions/photo"
+	cache := c.startNginxCache(t)
+	c.send("PUT", key, "photo", "x-amz-acl: public-read").expectStatus(200)
+	cache.waitForHit(key, "photo")
+	header := c.send("HEAD", key, "").header
+	date, etag := header.Get("Last-Modified"), header.Get("ETag")
+	c.sendToURL("GET", cache.url+key, "", "If-Modified-Since: "+date).expectStatus(200).
+		expectHeader("Last-Modified", "")
+	c.sendToURL("GET", cache.url+key, "", "If-Range: "+date, "Range: bytes=1-").expectStatus(200)
+	c.sendToURL("GET", cache.url+key, "", "If-None-Match: "+etag).expectStatus(304)
+	c.sendToURL("GET", cache.url+key, "", "If-Range: "+etag, "Range: bytes=1-").expectStatus(206)
 }
