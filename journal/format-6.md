@@ -41,4 +41,6 @@ A snapshot from a source of 0.5.0 cannot keep its tables across a refresh, so it
 - `TestLogOfFormat5GivesTheRowsAndResultsOfItsRelease` keeps a digest that 0.5.0 computed. Its workload includes the leader's own maintenance, so it also covers what this code proposes.
 - `test/upgrade` upgrades a running cluster of 0.5.0 under load, returns to it, and lets each release restore the recovery log of the other.
 - `test/formats` opens disks, log directories, an archive and a mirror's queue that the binary of 0.5.0 wrote. The earlier archives of "format 5" came from the later code, and were replaced.
-  Format 6 gets its archives at its release. Until then each run writes and reads them with the current code.
+  Format 6 gets its archives at its release. An archive that was written now would be outdated by the next change of that format.
+- The writer of the archives failed in 3 of 15 runs. It stored five objects of one size in a cluster whose code has four data fragments, and expected a stripe for the first. The object that kept its replicas was chosen by its random blob ID.
+  It now stores four.

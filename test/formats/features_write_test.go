@@ -24,10 +24,11 @@ const (
 	featuresDirectory = "features"
 	secretFile        = "archived-secret"
 	// format6File is empty, and marks an archive with the features of that format.
-	format6File       = "format-6"
-	lockedBucket      = "locked"
-	smallObjectSize   = 2000
-	codedObjectCount  = 5
+	format6File     = "format-6"
+	lockedBucket    = "locked"
+	smallObjectSize = 2000
+	// codedObjectCount fills one stripe. A further object would keep its replicas, and the blob IDs would choose which.
+	codedObjectCount  = 4
 	codedObjectSize   = model.MinCodedSize
 	webhookPortOffset = 7
 	// roleIssuer is only stored, and has one of the fixed ports. No test presents a token of it.
@@ -92,7 +93,9 @@ func writeStripe(t *testing.T, cluster *harness.Cluster, bucket *harness.Bucket)
 		require.NoError(t, err)
 	}
 	cluster.Run("cold", "scan", "--wait")
-	require.NotNil(t, locateObject(t, cluster, formatCodedKey(0)).Blobs[0].Stripe)
+	for number := range codedObjectCount {
+		require.NotNil(t, locateObject(t, cluster, formatCodedKey(number)).Blobs[0].Stripe, number)
+	}
 }
 
 // writeSharedCopies leaves three objects that share one blob.

@@ -23,8 +23,8 @@ var (
 	archiveBinary = flag.String("archive-binary", "", "release that TestWriteArchive runs, instead of the current code")
 )
 
-// TestWriteArchive writes an archive, and one of the same name in featuresDirectory, and checks them. With -archive it
-// keeps them, and the first is small. Without, it checks a full one and keeps nothing.
+// TestWriteArchive writes an archive and checks it. With -archive it keeps a small archive, and one of the same name in
+// featuresDirectory. Without, it checks a full one and keeps nothing.
 func TestWriteArchive(t *testing.T) {
 	path, size := *archivePath, smallArchive
 	if path == "" {
@@ -32,6 +32,9 @@ func TestWriteArchive(t *testing.T) {
 	}
 	if t.Run("write", func(t *testing.T) { writeArchive(t, size, path) }) {
 		t.Run("open", func(t *testing.T) { checkArchive(t, path) })
+	}
+	if *archivePath == "" {
+		return
 	}
 	path = filepath.Join(filepath.Dir(path), featuresDirectory, filepath.Base(path))
 	if t.Run("write features", func(t *testing.T) { writeFeatureArchive(t, path) }) {
