@@ -28,8 +28,8 @@ var stripeBugs = []bug{
 		"case len(failures) >= c.countMissingShards():", "case len(failures) < 0:",
 		check{[]string{"./internal/data/reconcile", "-run", "TestFragmentIsLost"}, "--- FAIL: TestFragmentIsLost"}},
 	{"parity changes after its verification", "data/reconcile/encode.go",
-		"stripe, err := stripecode.EncodeInPlace(id, code, next.members, shards)",
-		"stripe, err := stripecode.EncodeInPlace(id, code, next.members, shards)\nif err == nil {\n" +
+		"stripe, err := stripecode.EncodeInPlace(id, code, s.members, shards)",
+		"stripe, err := stripecode.EncodeInPlace(id, code, s.members, shards)\nif err == nil {\n" +
 			"shards[code.DataCount][0]++\nstripe.ParityCRCs[0] = model.ComputeCRC(shards[code.DataCount])\n}",
 		checkStripes("P3: stripe")},
 }

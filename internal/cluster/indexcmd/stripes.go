@@ -10,3 +10,6 @@ type AddStripe struct {
 	// Placement has one acknowledgement for each of Stripe.Fragments, in that order.
 	Placement PlacementProof `cbor:"2,keyasint"`
 }
+
+// MaxQueuedBlobCount bounds Maintenance.QueueBlobs.
+const MaxQueuedBlobCount = 512

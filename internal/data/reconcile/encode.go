@@ -179,7 +179,10 @@ func (r *Reconciler) encodeClaim(ctx context.Context, claim *wire.StripeClaim, s
 		var random [8]byte
 		binary.BigEndian.PutUint64(random[:], r.Random.Uint64())
 		id := model.NewStripeID(generation, claim.Group, random)
-		err = cmp.Or(err, r.encodeStripe(next, id, claim.Code, pages))
+		readErr := r.removeUnreadableMembers(next)
+		if err = cmp.Or(err, readErr); len(next.members) > 0 {
+			err = cmp.Or(err, next.encodeFragments(id, claim.Code, pages))
+		}
 		writes = append(writes, next.writes...)
 	}
 	r.Encoder.PutFragments(ctx, writes)
@@ -260,28 +263,44 @@ func (r *Reconciler) readMembers(ctx context.Context, stripes []*newStripe, page
 	return readBytes + r.reconstructFragments(ctx, reconstructions, false)
 }
 
-// encodeStripe sets the stripe and its writes, unless it returns an error.
-func (r *Reconciler) encodeStripe(
-	next *newStripe, id model.BlobID, code model.StripeCode, pages partitionPages,
-) (err error) {
-	for index, read := range next.reads {
-		if member := next.members[index].ID; !read.isStored {
-			if err = fmt.Errorf("read blob %s: %w", member, read.getFailure()); !read.hasBusySource {
-				r.encoding.unreadableBlobs = append(r.encoding.unreadableBlobs, member)
-			}
+// removeUnreadableMembers returns the failure of one of them, or nil.
+//
+// The members of a rewrite go on without the unreadable ones, because they may have a single copy, and most of their
+// neighbours in the queue may be lost. Any other stripe loses all its members, and is planned again.
+func (r *Reconciler) removeUnreadableMembers(next *newStripe) (err error) {
+	hasBusySource := false
+	for index, read := range slices.Backward(next.reads) {
+		if read.isStored {
+			continue
 		}
+		member := next.members[index].ID
+		if err = fmt.Errorf("read blob %s: %w", member, read.getFailure()); !read.hasBusySource {
+			r.encoding.unreadableBlobs = append(r.encoding.unreadableBlobs, member)
+		}
+		hasBusySource = hasBusySource || read.hasBusySource
+		read.destination.Release()
+		next.members = slices.Delete(next.members, index, index+1)
+		next.reads = slices.Delete(next.reads, index, index+1)
+		next.formerStripes = slices.Delete(next.formerStripes, index, index+1)
+		next.buffers = slices.Delete(next.buffers, index, index+1)
 	}
-	if err != nil {
-		return err
+	isRewrite := slices.ContainsFunc(next.formerStripes, func(former *model.Stripe) bool { return former != nil })
+	if err != nil && (hasBusySource || !isRewrite) {
+		next.members = nil
 	}
-	shards := make([][]byte, code.GetSlotCount())
+	return err
+}
+
+// encodeFragments sets the stripe and its writes, unless it returns an error.
+func (s *newStripe) encodeFragments(id model.BlobID, code model.StripeCode, pages partitionPages) error {
+	shards, shardSize := make([][]byte, code.GetSlotCount()), int((&model.Stripe{Members: s.members}).GetShardSize())
 	for shard := range shards {
-		if shard == len(next.buffers) {
-			next.buffers = append(next.buffers, buffer.Get(next.buffers[0].Len()))
+		if shard == len(s.buffers) {
+			s.buffers = append(s.buffers, buffer.Get(shardSize))
 		}
-		shards[shard] = next.buffers[shard].Bytes
+		shards[shard] = s.buffers[shard].Bytes[:shardSize]
 	}
-	stripe, err := stripecode.EncodeInPlace(id, code, next.members, shards)
+	stripe, err := stripecode.EncodeInPlace(id, code, s.members, shards)
 	if err != nil {
 		return err
 	}
@@ -295,17 +314,17 @@ func (r *Reconciler) encodeStripe(
 		if owner == nil {
 			return fmt.Errorf("a slot of stripe group %d has no owner", id.GetGroup())
 		}
-		label := stripecode.EncodeLabel(stripe, next.getMemberLabel(shard))
-		next.buffers[shard].Bytes = content
+		label := stripecode.EncodeLabel(stripe, s.getMemberLabel(shard))
+		s.buffers[shard].Bytes = content
 		writes = append(writes, &FragmentWrite{
-			Address: owner.Address, Payload: next.buffers[shard],
+			Address: owner.Address, Payload: s.buffers[shard],
 			Request: wire.PutBlobRequest{
 				DiskID: owner.Disk, ID: fragment.ID, CRC: fragment.CRC,
 				Bucket: label.Bucket, Key: label.Key, Descriptor: label.Descriptor,
 			},
 		})
 	}
-	next.stripe, next.writes = stripe, writes
+	s.stripe, s.writes = stripe, writes
 	return nil
 }
 

@@ -44,6 +44,8 @@ type fixture struct {
 	deletionLog  map[model.Generation][]model.BlobID
 	// stripe, unless nil, is that of every fragment in blobs.
 	stripe *model.Stripe
+	// queuedBlobs collects indexcmd.Maintenance.QueueBlobs.
+	queuedBlobs []model.BlobRef
 	// expiredBelow is the first generation whose deletion log is kept.
 	expiredBelow model.Generation
 	// editAnswer, if set, changes each answer of the index before it is returned.
@@ -286,6 +288,10 @@ func (f *fixture) requireConverged() {
 }
 
 func (f *fixture) Commit(_ context.Context, command indexcmd.Command) (indexcmd.CommandResult, error) {
+	if command.Maintenance != nil {
+		f.queuedBlobs = append(f.queuedBlobs, command.Maintenance.QueueBlobs...)
+		return indexcmd.CommandResult{}, nil
+	}
 	if command.MapChange.Confirm != nil {
 		f.confirmCount++
 	}

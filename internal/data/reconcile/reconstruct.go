@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
@@ -27,6 +28,8 @@ type reconstruction struct {
 	reads      []*pull
 	// lostCopyCount is that of a partition which is as close to a loss as the stripe.
 	lostCopyCount int
+	// isUndecodable means that too few other fragments exist, even with those of the nodes that are expected back.
+	isUndecodable bool
 }
 
 func newReconstruction(target *pull, stripe *model.Stripe, accept func([]byte)) *reconstruction {
@@ -102,7 +105,30 @@ func (r *Reconciler) rebuildFragments(ctx context.Context, pulls []*pull) (readB
 	readBytes = r.reconstructFragments(ctx, reconstructions, includesOtherNodes)
 	r.Store.EnsureCommit()
 	writes.Wait()
+	r.queueUndecodableStripes(ctx, reconstructions)
 	return readBytes
+}
+
+// queueUndecodableStripes asks for the rewrite of the stripes that no repair can complete. Each of their intact members
+// is left with its own fragment as its only copy. The backfill's next attempt repeats the request, which is idempotent.
+func (r *Reconciler) queueUndecodableStripes(ctx context.Context, reconstructions []*reconstruction) {
+	var fragments []model.BlobRef
+	for _, c := range reconstructions {
+		if c.isUndecodable {
+			fragments = append(fragments, c.target.ref)
+		}
+	}
+	// After a restore, the fragments may be on nodes that the map does not list as their holders.
+	if !r.settings.CollectionEnabled {
+		return
+	}
+	for chunk := range slices.Chunk(fragments, indexcmd.MaxQueuedBlobCount) {
+		command := indexcmd.Command{Maintenance: &indexcmd.Maintenance{QueueBlobs: chunk}}
+		if _, err := r.Index.Commit(ctx, command); err != nil && ctx.Err() == nil {
+			r.Logger.Warn("the request to rewrite undecodable stripes failed and will be retried", "error", err)
+			return
+		}
+	}
 }
 
 // storeDecodedFragment keeps the member's label if this node's damaged copy still has it. Parity covers no label.
@@ -149,7 +175,7 @@ func (r *Reconciler) reconstructFragments(
 		}
 		r.readShards(ctx, reconstructions[:count], pages)
 		for _, c := range reconstructions[:count] {
-			readBytes += r.decodeFragment(c)
+			readBytes += r.decodeFragment(c, pages)
 		}
 		reconstructions = reconstructions[count:]
 	}
@@ -245,8 +271,8 @@ func (r *Reconciler) readShards(ctx context.Context, reconstructions []*reconstr
 
 // decodeFragment ends a reconstruction, and returns the bytes that it has read. It leaves the target without an error,
 // and so possibly lost, only if too few fragments exist even with those that could not be read.
-func (r *Reconciler) decodeFragment(c *reconstruction) (readBytes int64) {
-	size := int(c.target.ref.Size)
+func (r *Reconciler) decodeFragment(c *reconstruction, pages partitionPages) (readBytes int64) {
+	size, awaitedCount := int(c.target.ref.Size), 0
 	pieces, failures := make([][]byte, len(c.reads)), []*pull{}
 	for shard, read := range c.reads {
 		if read == nil {
@@ -257,8 +283,12 @@ func (r *Reconciler) decodeFragment(c *reconstruction) (readBytes int64) {
 			pieces[shard], readBytes = content[:min(size, len(content))], readBytes+int64(len(content))
 		} else if read.err != nil {
 			failures = append(failures, read)
+			if read.hasBusySource || isSlotExpectedBack(pages[read.ref.ID.Partition(1)]) {
+				awaitedCount++
+			}
 		}
 	}
+	c.isUndecodable = awaitedCount < c.countMissingShards()
 	content, err := stripecode.Decode(c.stripe, c.shard, stripecode.Range{Length: size}, pieces)
 	switch {
 	case err == nil:
@@ -272,4 +302,11 @@ func (r *Reconciler) decodeFragment(c *reconstruction) (readBytes int64) {
 		}
 	}
 	return readBytes
+}
+
+// isSlotExpectedBack reports whether a failed read of the slot may be transient: the map has a verified copy of it, or
+// a holder is down and not yet dead.
+func isSlotExpectedBack(page *indexquery.PartitionPage) bool {
+	return ring.CountVerifiedCopies(&page.Record, page.Holders) > 0 || slices.ContainsFunc(page.Holders,
+		func(holder *ring.Node) bool { return holder.Health.IsDown && !holder.NeedsRepair() })
 }

@@ -107,3 +107,57 @@ func TestFragmentIsLostOnlyIfTooFewOthersExist(t *testing.T) {
 		require.Equal(t, !isLost, f.isSlotConfirmed(fragments[0]) && f.isSlotConfirmed(fragments[1]))
 	}
 }
+
+func TestUndecodableStripeIsQueuedForARewrite(t *testing.T) {
+	stopNode := func(health ring.Health) func(*fixture, model.BlobRef) {
+		return func(f *fixture, _ model.BlobRef) {
+			f.getNode(3).isUnreachable = true
+			f.changeMap(ring.Change{Health: []ring.HealthChange{{Node: 3, Incarnation: 1, Health: health}}})
+		}
+	}
+	for name, testCase := range map[string]struct {
+		failThirdSlot func(*fixture, model.BlobRef)
+		isQueued      bool
+	}{
+		"intact":      {func(*fixture, model.BlobRef) {}, false},
+		"unreachable": {stopNode(ring.Health{}), false},
+		"down":        {stopNode(ring.Health{IsDown: true}), false},
+		"dead":        {stopNode(ring.Health{IsDown: true, IsDead: true}), true},
+		"missing":     {func(f *fixture, fragment model.BlobRef) { f.deleteFragment(3, fragment) }, true},
+	} {
+		f, fragments := newStripeFixture(t)
+		f.deleteFragment(1, fragments[0])
+		f.deleteFragment(2, fragments[1])
+		testCase.failThirdSlot(f, fragments[2])
+		f.runFor(time.Minute)
+		require.Equal(t, testCase.isQueued, slices.Contains(f.queuedBlobs, fragments[0]), name)
+	}
+}
+
+func TestOnlyARewriteContinuesWithoutAnUnreadableMember(t *testing.T) {
+	for _, isRewrite := range []bool{false, true} {
+		f, _ := newStripeFixture(t)
+		reconciler, code := f.getNode(6).reconciler, f.stripe.Code
+		pages, _, err := reconciler.readPartitions(t.Context(), listSlots(0, code), false)
+		require.NoError(t, err)
+		next := &newStripe{
+			members: slices.Clone(f.stripe.Members), formerStripes: slices.Repeat([]*model.Stripe{f.stripe}, 3),
+		}
+		for _, shard := range []int{0, 3, 4} {
+			f.deleteFragment(model.NodeID(shard+1), f.stripe.GetFragment(shard))
+		}
+		reconciler.readMembers(t.Context(), []*newStripe{next}, pages)
+		if !isRewrite {
+			clear(next.formerStripes)
+		}
+		require.Error(t, reconciler.removeUnreadableMembers(next))
+		require.Equal(t, []model.BlobID{f.stripe.Members[0].ID}, reconciler.encoding.unreadableBlobs)
+		if !isRewrite {
+			require.Empty(t, next.members)
+			continue
+		}
+		require.NoError(t, next.encodeFragments(model.NewStripeID(f.state.Generation, 0, [8]byte{1}), code, pages))
+		require.Equal(t, f.stripe.Members[1:], next.stripe.Members)
+		require.Len(t, next.writes, 4)
+	}
+}

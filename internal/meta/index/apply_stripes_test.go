@@ -372,3 +372,21 @@ func TestStripesAreListedByDamageAndByGroup(t *testing.T) {
 	require.Len(t, listed, 3)
 	require.Contains(t, listed, indexquery.ListedStripe{ID: intact.AddStripe.Stripe.ID, LiveMembers: blobs[:3]})
 }
+
+func TestQueuedFragmentRewritesOnlyItsOwnStripe(t *testing.T) {
+	f := newStripeFixture(t, 1)
+	blobs := f.putQueuedBlobs(3)
+	first := f.buildStripe(blobs...)
+	f.requireCommit(first)
+	parity := first.AddStripe.Stripe.GetFragment(4)
+	f.queueBlobs(parity)
+	require.Equal(t, indexquery.CodingCounts{QueuedBlobs: 3, Stripes: 1, DamagedStripes: 1}, f.readQueue().Counts)
+
+	f.requireCommit(f.buildStripe(blobs...))
+	f.queueBlobs(parity)
+	require.Equal(t, indexquery.CodingCounts{Stripes: 2, DamagedStripes: 1}, f.readQueue().Counts)
+	f.passGracePeriod()
+	f.queueBlobs(parity)
+	require.Equal(t, indexquery.CodingCounts{Stripes: 1}, f.readQueue().Counts)
+	require.NoError(t, indextest.Audit(f.Index))
+}

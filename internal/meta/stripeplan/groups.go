@@ -21,6 +21,8 @@ type destinations struct {
 	groups     []model.GroupID
 	code       model.StripeCode
 	isFallback bool
+	// hasUnreadableGroup means that some stripe may be undecodable, so that its intact members have a single copy.
+	hasUnreadableGroup bool
 }
 
 // The ranks of a group as a destination. Within each, one without a slow or retiring owner is better.
@@ -37,7 +39,9 @@ func findDestinations(placementMap *ring.Map) *destinations {
 	bestRank := rankOtherCode
 	// Of other codes, the newest is the most likely to suit the cluster.
 	for _, group := range slices.Backward(slices.Collect(placementMap.Groups())) {
-		rank := d.rankGroup(group)
+		redundancy := placementMap.MeasureGroupRedundancy(group)
+		d.hasUnreadableGroup = d.hasUnreadableGroup || redundancy.SpareCount < 0
+		rank := d.rankGroup(group, redundancy)
 		if rank > bestRank || (rank == bestRank && len(d.groups) == 0) {
 			bestRank, d.groups, d.code = rank, nil, group.Code
 		}
@@ -49,7 +53,7 @@ func findDestinations(placementMap *ring.Map) *destinations {
 	return d
 }
 
-func (d *destinations) rankGroup(group ring.Group) int {
+func (d *destinations) rankGroup(group ring.Group, redundancy ring.GroupRedundancy) int {
 	writability := ring.Writable
 	for _, slot := range group.Slots {
 		writability = min(writability, d.placementMap.GetWritability(slot))
@@ -57,7 +61,7 @@ func (d *destinations) rankGroup(group ring.Group) int {
 	if writability == ring.Unwritable {
 		return rankUnusable
 	}
-	bonus, redundancy := int(writability-ring.Degraded), d.placementMap.MeasureGroupRedundancy(group)
+	bonus := int(writability - ring.Degraded)
 	switch {
 	case !d.hasEnoughOwners(group):
 		return rankUnusable

@@ -195,7 +195,10 @@ func (p *Planner) planStripes(now time.Time, view *View) (*wire.FlushCodingRespo
 	}
 	isHurried := now.Before(p.flushUntil) || (p.destinations != nil && p.hasInadequateStripes())
 	isDue := func(since model.Generation) bool { return isHurried || view.hasWaited(since) }
-	page, err := p.cursor.readPage(view, isDue)
+	isRewriteDue := func(since model.Generation) bool {
+		return isDue(since) || (p.destinations != nil && p.destinations.hasUnreadableGroup)
+	}
+	page, err := p.cursor.readPage(view, isRewriteDue)
 	if err != nil {
 		return nil, fmt.Errorf("read the coding queue: %w", err)
 	}
@@ -211,7 +214,9 @@ func (p *Planner) planStripes(now time.Time, view *View) (*wire.FlushCodingRespo
 		p.usage, p.usageExpiresAt = make(planner.Usage, groupCount), now.Add(usageInterval)
 		copy(p.usage, view.ReadGroupUsage())
 	}
-	pool, unreadableCount := p.selectAvailableBlobs(now, page.Blobs, isDue)
+	pool, unreadableCount := p.selectAvailableBlobs(now, page.Blobs, func(queued indexquery.QueuedBlob) bool {
+		return isDue(queued.Since) || (isRewrite(queued) && isRewriteDue(queued.Since))
+	})
 	hasRewrite := slices.ContainsFunc(page.Blobs, isRewrite)
 	if d.choiceErr == nil {
 		former := stripeFormer{d.choice.StripeCode, d.placementMap.GetTargetReplicaCount()}
@@ -258,7 +263,7 @@ func (p *Planner) describeRestriction(view *View, hasRewrite bool) string {
 
 // selectAvailableBlobs ends the leases of the nodes that have stopped, and leaves out the leased and unreadable blobs.
 func (p *Planner) selectAvailableBlobs(
-	now time.Time, blobs []indexquery.QueuedBlob, isDue func(model.Generation) bool,
+	now time.Time, blobs []indexquery.QueuedBlob, isDue func(indexquery.QueuedBlob) bool,
 ) (pool []queuedBlob, unreadableCount int) {
 	maps.DeleteFunc(p.unreadableUntil, func(_ model.BlobID, until time.Time) bool { return !now.Before(until) })
 	placementMap, isLeased := p.destinations.placementMap, map[model.BlobID]bool{}
@@ -278,7 +283,7 @@ func (p *Planner) selectAvailableBlobs(
 		if _, isUnreadable := p.unreadableUntil[queued.Blob.ID]; isUnreadable {
 			unreadableCount++
 		} else if !isLeased[queued.Blob.ID] {
-			pool = append(pool, queuedBlob{queued, isDue(queued.Since)})
+			pool = append(pool, queuedBlob{queued, isDue(queued)})
 		}
 	}
 	return pool, unreadableCount

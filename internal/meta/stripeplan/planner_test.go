@@ -264,3 +264,23 @@ func TestStripesOfACodeThatSurvivesNoZoneAreQueued(t *testing.T) {
 	require.Equal(t, members[:1], f.runSteps().Maintenance.QueueBlobs)
 	require.Equal(t, ringtest.ZoneCode, f.view.Map.GetGroup(model.GroupID(f.view.Map.GetGroupCount()-1)).Code)
 }
+
+func TestRewriteDoesNotWaitWhileAGroupIsUnreadable(t *testing.T) {
+	f := newFixture(t, 15, 3)
+	f.queueBlobs(7, 1<<20, indexquery.ReasonTransition)
+	f.runSteps()
+	f.queue = nil
+	survivors := f.damageStripe(1 << 20)
+	f.queueBlobs(2, 4<<20, indexquery.ReasonTransition)
+	f.runSteps()
+	require.Empty(t, f.claimBlobs(1))
+
+	for _, slot := range f.view.Map.GetGroup(0).Slots[:6] {
+		loss := &ring.Loss{Node: slot.Owners[0].Node, Partitions: []model.PartitionID{slot.ID}}
+		f.view.Map = ringtest.ApplyChange(t, f.view.Map, ring.Change{Loss: loss})
+	}
+	f.runSteps()
+	f.runSteps()
+	require.Equal(t, survivors, f.claimBlobs(1))
+	require.Empty(t, f.claimBlobs(2), "the transitions still wait for neighbours")
+}

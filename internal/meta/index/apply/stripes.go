@@ -21,27 +21,28 @@ import (
 const maxPaddingFraction = 0.1
 
 // queueBlobs asks for a stripe for each blob that has replicas, and for another stripe for each that is in one.
-// It skips the blobs that are too small, or are not in the index.
+// A fragment stands for the remaining members of its stripe. It skips the blobs that are too small, or are not in the
+// index.
 func (t *Transaction) queueBlobs(blobs []model.BlobRef) error {
-	if len(blobs) > rows.BlobsPerPurge {
+	if len(blobs) > indexcmd.MaxQueuedBlobCount {
 		return model.Errorf(model.CodeInvalidArgument, "the command queues %d blobs, expected at most %d",
-			len(blobs), rows.BlobsPerPurge)
+			len(blobs), indexcmd.MaxQueuedBlobCount)
 	}
 	if err := t.checkIndexSpace(); err != nil {
 		return err
 	}
 	t.batch.work += len(blobs)
 	for _, blob := range blobs {
-		if blob.Size < model.MinCodedSize || blob.ID.IsFragment() {
+		if blob.Size < model.MinCodedSize {
 			continue
 		}
-		key := rows.EncodeBlobKey(t.LocateBlob(blob.ID), blob.ID)
-		if value := t.Get(key); value != nil {
-			if t.DecodeBlob(key, value) == blob && t.ReadQueuedBlob(blob) == nil {
+		if row := t.FindStripe(blob.ID); row != nil {
+			t.storeDamagedStripe(row)
+		} else if !blob.ID.IsFragment() {
+			key := rows.EncodeBlobKey(t.LocateBlob(blob.ID), blob.ID)
+			if value := t.Get(key); value != nil && t.DecodeBlob(key, value) == blob && t.ReadQueuedBlob(blob) == nil {
 				t.enqueueBlob(blob, indexquery.ReasonTransition)
 			}
-		} else if row := t.FindStripe(blob.ID); row != nil {
-			t.storeDamagedStripe(row)
 		}
 	}
 	return nil
