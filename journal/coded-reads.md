@@ -29,7 +29,7 @@ A node that was written off is still asked if the others do not suffice, so a fa
 in a goroutine, which reuses its health tracking and its retry after a bad tag. The other shards travel inside TLS, because no tag of this blob covers them, and they do not enter a flash cache.
 Their memory comes from one semaphore with a sixteenth of the gateway's budget.
 
-Hedging only while the other disks are idle was considered and not built. At saturation, 0 to 19 of about 5,000 reads were decoded.
+Hedging while the other disks are idle was left out at first, [which was a bug](bugs/slow-disk-fails-coded-reads.md). At saturation, 0 to 19 of about 5,000 reads were decoded.
 
 ## The tools
 

@@ -24,6 +24,11 @@ const (
 	defaultReconstructionBytes = 128 << 20
 	// remoteQueueTime is how much shorter a queue in another zone must be for a reconstruction to prefer it.
 	remoteQueueTime = 10 * time.Millisecond
+	// A disk is a bottleneck if it delays a read by minBottleneckDelay, and that is bottleneckFactor times the queues of
+	// the disks that could replace it. The factor exceeds the seeks of a reconstruction, so the load that they take over
+	// ends before they are late themselves.
+	minBottleneckDelay = maxDiskWait / 4
+	bottleneckFactor   = 16
 )
 
 // stripeReader is what the reads of coded blobs share.
@@ -61,8 +66,8 @@ type fragmentRead struct {
 	node  *ring.Node
 	// cost orders the reads that have not started.
 	cost time.Duration
-	// lateAt is a value of Client.getTime.
-	lateAt time.Duration
+	// startedAt and lateAt are values of Client.getTime.
+	startedAt, lateAt time.Duration
 	// isWrittenOff means that the plan does not count on the read, which may still succeed.
 	isWrittenOff bool
 	data         *buffer.Buffer
@@ -73,8 +78,8 @@ type fragmentRead struct {
 //
 // It reads the blob's own fragment, which takes one seek. If no holder of that is left, it reads the same range of as
 // many other shards as the code has data, and decodes it. That costs seven seeks with the code 7+5, so a holder that is
-// only busy is waited for, apart from a small budget. One that seems dead or hung is written off, and is asked only if
-// the others do not suffice.
+// about as busy as the others is waited for, apart from a small budget. One that is a bottleneck is written off. So is
+// one that seems dead or hung, which is asked only if the others do not suffice.
 type stripeRead struct {
 	ctx          context.Context
 	client       *Client
@@ -92,7 +97,7 @@ type stripeRead struct {
 	missingCount  int
 	reservedBytes int64
 	lastErr       error
-	// isRefused means that the blob's own disk is overloaded, and that the read must not pass that load on.
+	// isRefused means that the blob's own disk is overloaded, and that the others are too busy to take its load.
 	isRefused bool
 }
 
@@ -185,16 +190,18 @@ func (s *stripeRead) StartAttempts(reporter hedge.Reporter[*fragmentRead], isLat
 func (s *stripeRead) writeOffLateReads() {
 	now := s.client.getTime()
 	for _, pending := range s.pending {
-		if !pending.isWrittenOff && now >= pending.lateAt && s.allowHedge(pending) {
+		delay := max(now-pending.startedAt, s.estimateQueueTime(pending.node))
+		if !pending.isWrittenOff && now >= pending.lateAt && s.allowHedge(pending, delay) {
 			pending.isWrittenOff = true
 		}
 	}
 }
 
 // allowHedge reports whether other fragments may replace a late or refused read, and counts the hedge if so. Without
-// the budget, the replacements would multiply the load of a saturated cluster.
-func (s *stripeRead) allowHedge(replaced *fragmentRead) bool {
-	if budget := &s.client.stripes.hedgeBudget; !s.isUnresponsive(replaced.node) && !replaced.node.Health.IsSlow {
+// the budget, the replacements would multiply the load of a saturated cluster. delay is the least that the read takes.
+func (s *stripeRead) allowHedge(replaced *fragmentRead, delay time.Duration) bool {
+	if !s.isUnresponsive(replaced.node) && !replaced.node.Health.IsSlow && !s.isBottleneck(replaced, delay) {
+		budget := &s.client.stripes.hedgeBudget
 		if !budget.AllowsHedge() {
 			return false
 		}
@@ -205,6 +212,30 @@ func (s *stripeRead) allowHedge(replaced *fragmentRead) bool {
 	}
 	s.client.reads.hedges.Inc()
 	return true
+}
+
+func (s *stripeRead) estimateQueueTime(node *ring.Node) time.Duration {
+	return s.client.reads.getHealth(node.ID).disk.estimateQueueTime(s.client.getTime())
+}
+
+// isBottleneck reports whether the shards on disks with far shorter queues than delay suffice without the read.
+func (s *stripeRead) isBottleneck(replaced *fragmentRead, delay time.Duration) bool {
+	if delay < minBottleneckDelay {
+		return false
+	}
+	hasShortQueue := func(node *ring.Node) bool {
+		return node.ID != replaced.node.ID && !s.isUnresponsive(node) &&
+			bottleneckFactor*s.estimateQueueTime(node) <= delay
+	}
+	availableCount := 0
+	for shard := range s.stripe.Code.GetSlotCount() {
+		holders, _ := s.placementMap.AppendReadOrder(nil, s.placementMap.LocateBlob(s.stripe.GetFragment(shard).ID))
+		isKnown := s.getRange().GetStoredLength(s.stripe, shard) == 0 || (s.pieces != nil && s.pieces[shard] != nil)
+		if shard != s.target && (isKnown || slices.ContainsFunc(holders, hasShortQueue)) {
+			availableCount++
+		}
+	}
+	return availableCount >= int(s.stripe.Code.DataCount)
 }
 
 // isExpected reports whether the plan has the shard, or counts on a pending read of it.
@@ -293,7 +324,8 @@ func (s *stripeRead) startCheapestRead(
 	}
 	started, read := s.unasked[best], *s.read
 	s.unasked, s.pending = slices.Delete(s.unasked, best, best+1), append(s.pending, started)
-	started.lateAt, read.blob = s.client.getTime()+s.class.getLateDelay(), s.stripe.GetFragment(started.shard)
+	started.startedAt = s.client.getTime()
+	started.lateAt, read.blob = started.startedAt+s.class.getLateDelay(), s.stripe.GetFragment(started.shard)
 	if started.shard != s.target {
 		// No tag of this blob covers the other shards, so their holders verify them, and TLS protects them.
 		length := s.getRange().GetStoredLength(s.stripe, started.shard)
@@ -321,7 +353,7 @@ func (s *stripeRead) AcceptOutcome(ended *fragmentRead) bool {
 	case ended.err == nil:
 		ended.data.Release()
 	case model.CodeOf(ended.err) == model.CodeOverloaded && ended.shard == s.target && s.pieces == nil:
-		s.lastErr, s.isRefused = ended.err, !ended.isWrittenOff && !s.allowHedge(ended)
+		s.lastErr, s.isRefused = ended.err, !ended.isWrittenOff && !s.allowHedge(ended, maxDiskWait)
 	case s.lastErr == nil || model.CodeOf(s.lastErr) != model.CodeOverloaded: // A busy holder outranks a dead one.
 		s.lastErr = ended.err
 	}

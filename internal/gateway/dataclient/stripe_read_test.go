@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
@@ -246,14 +247,33 @@ func TestCodedReadFollowsASlotToItsNewOwner(t *testing.T) {
 	cluster.requireAllRanges(t, cluster.newCodedClient())
 }
 
-func TestOverloadedDiskDoesNotPassItsLoadOn(t *testing.T) {
+func (c *codedCluster) reportLongQueues(client *Client, shards ...int) {
+	for _, shard := range shards {
+		client.reads.getHealth(c.getOwnerID(shard)).disk.recordReport(client.getTime(), time.Hour)
+	}
+}
+
+func TestIdleDisksDecodeForAnOverloadedOneWithoutABudget(t *testing.T) {
+	cluster := startCodedCluster(t, 7)
+	client := cluster.newCodedClient()
+	disableHedges(client)
+	cluster.reportLongQueues(client, 1, 2, 3, 4)
+	cluster.getOwner(0).failure.Store(model.ClassifyError(model.Errorf(model.CodeOverloaded, "the queue is full")))
+	for range 20 {
+		cluster.members[0].requireRange(t, client, 0, 10, true)
+	}
+}
+
+func TestOverloadedDiskDoesNotPassItsLoadToBusyOnes(t *testing.T) {
 	cluster := startCodedCluster(t, 7)
 	client, blob := cluster.newCodedClient(), cluster.members[0]
 	cluster.getOwner(0).failure.Store(model.ClassifyError(model.Errorf(model.CodeOverloaded, "the queue is full")))
 	blob.requireRange(t, client, 0, 10, true)
 
+	// Of the eleven other disks, six are too few for a reconstruction.
 	client = cluster.newCodedClient()
 	disableHedges(client)
+	cluster.reportLongQueues(client, 1, 2, 3, 4, 5)
 	_, err := client.ReadBlob(t.Context(), blob.ref, blob.seal, 0, 10, true)
 	require.Equal(t, model.CodeOverloaded, model.CodeOf(err))
 	require.Zero(t, testutil.ToFloat64(client.stripes.decodedReads))
