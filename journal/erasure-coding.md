@@ -96,6 +96,7 @@ and a zone if there are two, and a zone and a host if there are three. It takes 
 
 Dead nodes count for that choice, so an outage changes no code. A repair may give a node several slots of one group: after the loss of a zone and a host, nine disks hold all twelve.
 The map refuses a retirement or a higher replica count after which stored stripes would survive fewer node failures than replicas.
+[The leader's preview](bugs/retirement-crowds-stripes.md) does the same for the wider domains.
 
 ### Rows
 
@@ -120,7 +121,7 @@ The deletion log names fragments, after all partitions of the ring.
 | `AddGroups`, a change of the map | Adds groups, whose slots get owners by ordinary moves |
 | `AddStripe` | Requires that every member is in `Q` with this size and CRC, and the conditions of I1 below. It writes `T` and `O`, and takes the members out of `Q`. A member that had replicas loses its row in `b`, and enters the deletion log. One that had a stripe leaves it |
 | The purge of a blob, as before | Also deletes its rows in `Q` and `O`. It leaves its stripe |
-| `QueueBlobs` | Puts blobs into `Q`. For a coded blob it damages the stripe, which is how a better code replaces an old one |
+| `QueueBlobs` | Puts blobs into `Q`. For a coded blob or a fragment it damages the stripe, which is how a better code replaces an old one, and how the intact members leave [an undecodable stripe](bugs/survivors-of-undecodable-stripe.md) |
 
 A stripe is immutable. When the first member leaves it, the stripe is **damaged**: it enters `w`, and its other members enter `Q` for a rewrite. That also holds for a member that only moves,
 because a later delete of that blob would not find the stripe that it has left. When its mask is empty, a stripe enters the queue of pending deletions, and its purge deletes `T` and `w` and puts its fragments into the deletion log.

@@ -98,10 +98,14 @@ func adviseOnCoding(status *statusapi.Status) (all []statusapi.Advice) {
 			Command: "photostore fsck", DelaysMoves: true,
 		})
 	} else if groups != nil && groups.UnderSpread > 0 {
+		remedy := "replace the data nodes that have failed or are full; the fragments then move by themselves"
+		if coding := status.Coding; coding != nil && coding.Code == "" {
+			remedy = coding.Obstacle + "; or copy the coded objects to STANDARD"
+		}
 		all = append(all, statusapi.Advice{
 			Problem: fmt.Sprintf("%d of %d stripe groups have their fragments in too few zones, racks or hosts",
 				groups.UnderSpread, groups.Total),
-			Remedy: "replace the data nodes that have failed or are full; the fragments then move by themselves",
+			Remedy: remedy,
 		})
 	}
 	switch coding := status.Coding; {

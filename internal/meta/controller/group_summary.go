@@ -105,7 +105,7 @@ func (s *placementSummary) recordGroupRedundancy(group ring.Group, redundancy ri
 		}
 	case g.usage[group.ID].Count == 0: // It gets no stripe while it is in too few domains.
 	case toleratedCount < s.placementMap.GetReplicaCount()-1,
-		g.plan != nil && !redundancy.IsAtLeast(g.plan.GetRedundancy(group.ID)):
+		g.plan != nil && !g.plan.IsSpreadSufficient(group.ID, redundancy):
 		g.counts.UnderSpread++
 	}
 }

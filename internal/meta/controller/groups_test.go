@@ -189,3 +189,37 @@ func TestUnevenDeletesMoveSlots(t *testing.T) {
 		require.InEpsilon(t, node.ShareBytes, node.AssignedBytes, 0.04, node.Name) // The one partition adds 2%.
 	}
 }
+
+func TestRetirementThatCrowdsStripesOnHostsIsRefusedAndNotSafe(t *testing.T) {
+	f := newCodedFleet(t, 64, 15)
+	large := newZonedNodes(16, 27)
+	for index := range large {
+		large[index].Host = "host-in-" + large[index].Zone
+	}
+	f.addNodes(large)
+	f.runFor(time.Second)
+	var retirement ring.Change
+	for number := 1; number <= 15; number++ {
+		retirement.Retire = append(retirement.Retire, f.getNodeID(number))
+	}
+	_, err := f.controller.PreviewChange(f.view, &ring.Change{Retire: retirement.Retire[:3]})
+	require.NoError(t, err)
+	_, err = f.controller.PreviewChange(f.view, &retirement)
+	require.ErrorContains(t, err, "7+5 would not survive the loss of any 2 of its 3 hosts")
+
+	f.applyChange(retirement)
+	f.runFor(time.Second)
+	f.runUntil(settleTimeout, f.isSettled)
+	status := f.getStatus()
+	require.Equal(t, status.Groups.Total, status.Groups.UnderSpread)
+	require.Equal(t, statusapi.SafetyDegraded, status.Safety)
+
+	// Without stripes, not even the number of nodes matters.
+	clear(f.view.ReadGroupUsage())
+	retirement.Retire = nil
+	for number := 16; number <= 24; number++ {
+		retirement.Retire = append(retirement.Retire, f.getNodeID(number))
+	}
+	_, err = f.controller.PreviewChange(f.view, &retirement)
+	require.NoError(t, err)
+}

@@ -9,10 +9,18 @@ import (
 
 // PreviewChange returns what would move after the change, or the error that would refuse it.
 func (c *Controller) PreviewChange(view View, change *ring.Change) (*statusapi.Preview, error) {
+	groupUsage := view.readGroupUsage()
 	placementMap, err := view.Map.Apply(change, ring.Environment{
 		Format: view.State.Format, IsCollectionOff: !view.Settings.CollectionEnabled,
+		IsPartitionEmpty: func(partition model.PartitionID) bool {
+			group, _ := partition.LocateSlot()
+			return partition.IsSlot() && groupUsage[group].Count == 0
+		},
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := planner.CheckStoredCodes(view.Map, placementMap, groupUsage); err != nil {
 		return nil, err
 	}
 	usage := view.ReadUsage()
@@ -23,7 +31,6 @@ func (c *Controller) PreviewChange(view View, change *ring.Change) (*statusapi.P
 			placementMap.GetReplicaCount())
 	}
 	s, fleet := summarizePlacement(placementMap, plan), c.detector.buildFleetReport(view.Map)
-	groupUsage := view.readGroupUsage()
 	s.addGroups(planner.ComputeSlotPlan(placementMap, groupUsage), groupUsage)
 	balance, vnodesAfter := plan.MeasureBalance(placementMap, usage), make([]int, len(s.nodes))
 	for partition := range placementMap.Partitions() {

@@ -43,32 +43,18 @@ type CodeChoice struct {
 // more zones it survives a zone together with a host. Dead nodes count until they are retired, so that an outage
 // changes no code.
 func ChooseCode(placementMap *ring.Map) (CodeChoice, error) {
-	nodes := slices.DeleteFunc(slices.Collect(placementMap.Nodes()),
-		func(node *ring.Node) bool { return node.State != ring.NodeActive || node.NeedsZone })
-	replicaCount := placementMap.GetTargetReplicaCount()
+	nodes, replicaCount := listActiveNodes(placementMap), placementMap.GetTargetReplicaCount()
 	candidates, err := listCodeCandidates(placementMap, nodes, replicaCount)
 	if err != nil {
 		return CodeChoice{}, err
 	}
-	replicas := newReplicaTopology(placementMap, nodes, replicaCount)
-	for level, count := range slices.Backward(new(replicas.countMinDomains())[:]) {
-		toleratedCount, loss := count-1, fmt.Sprintf("any %d of its %d %ss", count-1, replicas.domainCounts[level],
-			ring.Level(level))
-		needsHost := ring.Level(level) == ring.LevelZone && replicas.domainCounts[level] >= 3
-		if ring.Level(level) == ring.LevelZone {
-			toleratedCount, loss = min(toleratedCount, 1), "a zone"
-		}
-		if needsHost {
-			loss += " and one more host"
-		}
-		candidates = slices.DeleteFunc(candidates, func(candidate codeCandidate) bool {
-			return candidate.redundancy.ToleratedCounts[level] < toleratedCount ||
-				(needsHost && !replicas.isSingleHost && !candidate.redundancy.ToleratesZoneAndHost)
-		})
+	for _, required := range listTolerances(placementMap, nodes) {
+		candidates = slices.DeleteFunc(candidates,
+			func(candidate codeCandidate) bool { return !required.isMetBy(candidate.redundancy) })
 		if len(candidates) == 0 {
 			return CodeChoice{}, fmt.Errorf(
 				"in this cluster no erasure code that saves space survives the loss of %s: add %s",
-				loss, [...]string{"hosts to the smallest zone", "racks", "hosts", "data nodes"}[level])
+				required.describeLoss(), required.describeRemedy())
 		}
 	}
 	rankMargin := func(candidate codeCandidate) int {
@@ -86,6 +72,12 @@ func ChooseCode(placementMap *ring.Map) (CodeChoice, error) {
 		choice.AdequateCodes = append(choice.AdequateCodes, candidate.StripeCode)
 	}
 	return choice, nil
+}
+
+// listActiveNodes returns the members, and the dead nodes that have not been retired.
+func listActiveNodes(placementMap *ring.Map) []*ring.Node {
+	return slices.DeleteFunc(slices.Collect(placementMap.Nodes()),
+		func(node *ring.Node) bool { return node.State != ring.NodeActive || node.NeedsZone })
 }
 
 // listCodeCandidates returns the codes that save space, and for which there are enough nodes: one for each slot, and

@@ -22,11 +22,14 @@ type codePlan struct {
 	*Plan
 	code     model.StripeCode
 	groupIDs []model.GroupID
+	// unreachable are the tolerances of the replicas that the code would lack even if no node were dead.
+	unreachable []tolerance
 }
 
 type plannedGroup struct {
 	owners     []model.NodeID
 	redundancy ring.GroupRedundancy
+	codePlan   *codePlan
 }
 
 // ComputeSlotPlan returns nil if the map has no stripe group, or fewer than N members. usage is indexed by group ID,
@@ -51,12 +54,13 @@ func ComputeSlotPlan(placementMap *ring.Map, usage Usage) *SlotPlan {
 			input.partitions = append(input.partitions, mergeSlots(group, model.PartitionID(number)))
 			input.slotRecords = append(input.slotRecords, group.Slots...)
 		}
-		p.Plan = computeLayout(input, newTopology(placementMap, nodes, p.code.GetSlotCount()))
+		p.Plan = computeLayout(input, newSlotTopology(placementMap, nodes, p.code))
+		p.unreachable = listUnmetTolerances(placementMap, listActiveNodes(placementMap), p.code)
 		redundancy := p.topology.computeGroupRedundancy(p.code)
 		for number, id := range p.groupIDs {
 			owners := p.GetOwners(model.PartitionID(number))
 			matchSlots(placementMap, placementMap.GetGroup(id), owners)
-			result.groups[id] = plannedGroup{owners: owners, redundancy: redundancy}
+			result.groups[id] = plannedGroup{owners: owners, redundancy: redundancy, codePlan: p}
 		}
 	}
 	return result
@@ -116,12 +120,20 @@ func matchSlots(placementMap *ring.Map, group ring.Group, owners []model.NodeID)
 // GetGroupCount returns the number of groups that the plan covers.
 func (p *SlotPlan) GetGroupCount() int { return len(p.groups) }
 
-// GetOwners returns the intended owner of each of the group's slots. A node has several only if there are too few.
+// GetOwners returns the intended owner of each of the group's slots. A node has several only if a domain has too
+// few nodes.
 func (p *SlotPlan) GetOwners(group model.GroupID) []model.NodeID { return p.groups[group].owners }
 
 // GetRedundancy returns the least redundancy that the group has once its intended owners have confirmed.
 func (p *SlotPlan) GetRedundancy(group model.GroupID) ring.GroupRedundancy {
 	return p.groups[group].redundancy
+}
+
+// IsSpreadSufficient reports whether a measured redundancy of the group is as planned. A plan may fall short of the
+// replicas because of dead nodes, but not because the group's code does not suit the cluster.
+func (p *SlotPlan) IsSpreadSufficient(group model.GroupID, measured ring.GroupRedundancy) bool {
+	return measured.IsAtLeast(p.GetRedundancy(group)) && !slices.ContainsFunc(p.groups[group].codePlan.unreachable,
+		func(required tolerance) bool { return !required.isMetBy(measured) })
 }
 
 // GetTarget returns the node's ideal number of slots.

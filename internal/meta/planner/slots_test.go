@@ -316,3 +316,41 @@ func requireSafeMoves(t *testing.T, before, after *ring.Map, random *rand.Rand) 
 		}
 	}
 }
+
+// newUnevenZones returns nodes with a host each, zone by zone.
+func newUnevenZones(nodeCounts ...int) (registrations []ring.Registration) {
+	for zone, nodeCount := range nodeCounts {
+		for range nodeCount {
+			node := ringtest.NewRegistration(len(registrations) + 1)
+			node.Host, node.Zone = node.Name, fmt.Sprint("zone-", zone)
+			registrations = append(registrations, node)
+		}
+	}
+	return registrations
+}
+
+func TestRepairDoublesSlotsOnNodesToKeepTheToleranceOfAZone(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		nodeCounts []int
+		deadCount  model.NodeID
+	}{{[]int{6, 7}, 1}, {[]int{6, 20}, 3}, {[]int{4, 8, 8}, 3}} {
+		placementMap := ringtest.NewMap(t, 1, 3, newUnevenZones(testCase.nodeCounts...))
+		code, err := planner.ChooseCode(placementMap)
+		require.NoError(t, err)
+		placementMap = addPlacedGroups(t, placementMap, code.StripeCode)
+		usage := drawUsage(rand.New(rand.NewPCG(1, 1)), placementMap.GetGroupCount(), 0.05)
+		for _, health := range []ring.Health{{IsDown: true, IsDead: true}, {}} {
+			for id := range testCase.deadCount {
+				placementMap = ringtest.ApplyChange(t, placementMap, newHealthChange(id+1, health))
+			}
+			placementMap, _ = executeSlotPlan(t, placementMap, usage)
+			for group := range placementMap.Groups() {
+				measured := placementMap.MeasureGroupRedundancy(group)
+				require.Equal(t, 1, measured.ToleratedCounts[ring.LevelZone], "%+v", testCase)
+				require.GreaterOrEqual(t, measured.ToleratedCounts[ring.LevelRack], 2, "%+v", testCase)
+				require.True(t, health.IsDead || measured.IsAtLeast(code.Redundancy), "%+v", testCase)
+			}
+		}
+	}
+}

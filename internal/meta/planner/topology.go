@@ -34,10 +34,13 @@ type domain struct {
 type topology struct {
 	root    *domain
 	members []member
+	// levels has the domains of each level.
+	levels [ring.LevelCount][]*domain
 	// replicaCount is the number of owners that each partition gets.
 	replicaCount int
 	// ownerLimits holds for each level the most owners of a partition in one domain. That is 1 where N domains
-	// exist, and otherwise the smallest number with which a partition still has N owners.
+	// exist, and otherwise the smallest number with which a partition still has N owners. newSlotTopology may
+	// raise it.
 	ownerLimits  [ring.LevelCount]int
 	domainCounts ring.DomainCounts
 	// coveredLevel is the level whose domains have needsOwner set, or ring.LevelCount.
@@ -123,7 +126,7 @@ func newTopology(placementMap *ring.Map, nodes []*ring.Node, replicaCount int) *
 		parent *domain
 		id     ring.DomainID
 	}
-	var levels [ring.LevelCount][]*domain
+	levels := &result.levels
 	indexes := map[childKey]int32{}
 	for index, path := range resolveHostConflicts(paths, replicaCount) {
 		current := result.root
@@ -137,12 +140,25 @@ func newTopology(placementMap *ring.Map, nodes []*ring.Node, replicaCount int) *
 			result.members[index].domains[level], current = indexes[key], levels[level][indexes[key]]
 		}
 		result.members[index].node = nodes[index]
-		*current = domain{memberIndex: index, weight: float64(nodes[index].Weight), ownerLimit: replicaCount}
+		*current = domain{memberIndex: index, weight: float64(nodes[index].Weight)}
 	}
 	for level, domains := range slices.Backward(levels[:]) {
-		result.ownerLimits[level], result.domainCounts[level] = limitDomains(domains, replicaCount), len(domains)
+		result.domainCounts[level] = len(domains)
+		for _, parent := range domains {
+			for _, child := range parent.children {
+				parent.weight += child.weight
+			}
+		}
 	}
+	result.setOwnerLimits(ring.DomainCounts{})
 	return result
+}
+
+// setOwnerLimits gives each level, from the narrowest on, the smallest limit that is at least its entry in minLimits.
+func (t *topology) setOwnerLimits(minLimits ring.DomainCounts) {
+	for level, domains := range slices.Backward(t.levels[:]) {
+		t.ownerLimits[level] = limitDomains(domains, t.replicaCount, minLimits[level])
+	}
 }
 
 // setTargets divides partitionCount partitions among the members.
@@ -177,16 +193,18 @@ func (t *topology) getDomain(index int32) int {
 	return int(index)
 }
 
-// limitDomains sets the weights and owner limits of one level of the tree from the level below,
-// and returns the smallest uniform limit that leaves room for replicaCount owners.
-func limitDomains(level []*domain, replicaCount int) int {
+// limitDomains sets the owner limits of one level of the tree from the level below, and returns the smallest uniform
+// limit from minLimit on that leaves room for replicaCount owners.
+func limitDomains(level []*domain, replicaCount, minLimit int) int {
 	for _, parent := range level {
+		if parent.ownerLimit = 0; parent.children == nil {
+			parent.ownerLimit = replicaCount
+		}
 		for _, child := range parent.children {
-			parent.weight += child.weight
 			parent.ownerLimit += child.ownerLimit
 		}
 	}
-	limit := 0
+	limit := max(minLimit, 1) - 1
 	for ownerCount := 0; ownerCount < replicaCount; {
 		limit++
 		ownerCount = 0
