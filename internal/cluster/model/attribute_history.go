@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -44,6 +45,26 @@ type FormerAttributes struct {
 // RecordAttributeChange precedes a change of the ACL, or of the tags to newTags. With keepsFormer it stores their
 // values, and then drops the states of the shortest duration that exceed the limits.
 func (o *Object) RecordAttributeChange(changedAt int64, newTags []Pair, keepsFormer bool) {
+	o.recordChange(changedAt, newTags, keepsFormer, false)
+}
+
+// RecordACLChange is RecordAttributeChange for a change that keeps the tags. It drops no state with removed tags, so
+// that the right to set an ACL destroys none. It needs Format6.
+func (o *Object) RecordACLChange(changedAt int64, keepsFormer bool) {
+	o.recordChange(changedAt, o.Attributes.Tags, keepsFormer, true)
+}
+
+// HasRoomForTagChange reports whether RecordAttributeChange would keep every former state.
+func (o *Object) HasRoomForTagChange(changedAt int64, newTags []Pair) bool {
+	if o.History == nil {
+		return true
+	}
+	edited := *o
+	edited.RecordAttributeChange(changedAt, newTags, true)
+	return len(edited.History.Former) > len(o.History.Former)
+}
+
+func (o *Object) recordChange(changedAt int64, newTags []Pair, keepsFormer, sparesRemovedTags bool) {
 	var history AttributeHistory
 	if o.History != nil {
 		history = *o.History
@@ -73,6 +94,9 @@ func (o *Object) RecordAttributeChange(changedAt int64, newTags []Pair, keepsFor
 			}
 			if former.SetAt > former.ReplacedAt && !slices.ContainsFunc(history.Former[index+1:], coversInversion) {
 				durations[index] = former.SetAt - former.ReplacedAt // The undo of release 0.4.0 needs this state.
+			}
+			if sparesRemovedTags && former.HasRemovedTags {
+				durations[index] = math.MaxInt64
 			}
 		}
 		shortest := slices.Index(durations, slices.Min(durations))

@@ -29,7 +29,8 @@ func (d *dispatcher) selectClaimsWithinSpace(pending pendingMove) []ring.Claim {
 			continue
 		}
 		claims[position].Node = receiver.ID
-		if (pending.kind == moveRepair || d.countOverlaps(claims) <= overlapLimit) && d.reserveWindows(pending, claims) {
+		hasEnoughSpread := pending.kind == moveRepair || d.countOverlaps(claims) <= overlapLimit
+		if hasEnoughSpread && d.reserveWindows(pending, claims) {
 			d.selector.loads[receiver.ID]++
 			d.isOffPlan = true
 			return claims

@@ -23,10 +23,10 @@ func (t *Transaction) checkAccess(command *indexcmd.Command) error {
 		return nil
 	}
 	update := command.UpdateObject
-	if update != nil && update.SetTags && accessKey != nil && accessKey.DeniesDestruction &&
-		bucket.Versioning != model.VersioningEnabled {
-		return model.Errorf(model.CodeAccessDenied,
-			"the access key may not change tags, because the bucket %q does not have versioning enabled", bucket.Name)
+	if update != nil && update.SetTags && accessKey != nil && accessKey.DeniesDestruction {
+		if err := t.checkReversibleTagChange(bucket, update); err != nil {
+			return err
+		}
 	}
 	switch {
 	case t.Format < model.Format6:
@@ -37,6 +37,39 @@ func (t *Transaction) checkAccess(command *indexcmd.Command) error {
 		return checkQuotaRemoval(accessKey, bucket)
 	case update != nil && update.ChecksTags:
 		return t.checkExpectedTags(update)
+	}
+	return nil
+}
+
+// checkReversibleTagChange refuses a change that would destroy former tags, or let a lifecycle rule destroy the
+// version. It leaves the errors of a missing version to updateObject.
+func (t *Transaction) checkReversibleTagChange(bucket *model.Bucket, update *indexcmd.UpdateObject) error {
+	if bucket.Versioning != model.VersioningEnabled {
+		return model.Errorf(model.CodeAccessDenied,
+			"the access key may not change tags, because the bucket %q does not have versioning enabled", bucket.Name)
+	}
+	if t.Format < model.Format6 {
+		return nil
+	}
+	key, err := t.openKey(update.Target, t.batch.knownIndex)
+	if err != nil {
+		return err
+	}
+	row := t.findKeyVersion(key, update.Version)
+	if row == nil || row.IsDeleteMarker || slices.Equal(row.Attributes.Tags, update.Tags) {
+		return nil
+	}
+	if !row.HasRoomForTagChange(t.batch.time, update.Tags) {
+		return model.Errorf(model.CodeAccessDenied, "the access key may not change these tags again, because the "+
+			"version has no room for more than its %d former states", len(row.History.Former))
+	}
+	edited := row.Object
+	edited.Attributes.Tags = update.Tags
+	for _, rule := range bucket.Lifecycle {
+		if rule.NoncurrentDays > 0 && rule.MatchesObject(&edited) && !rule.MatchesObject(&row.Object) {
+			return model.Errorf(model.CodeAccessDenied, "the access key may not set these tags, because the "+
+				"lifecycle rule %q would then destroy the version once it is noncurrent", rule.ID)
+		}
 	}
 	return nil
 }

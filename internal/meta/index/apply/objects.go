@@ -207,8 +207,12 @@ func (t *Transaction) updateObject(command *indexcmd.UpdateObject) (result index
 	assignIfSet(&attributes.IsPublic, command.IsPublic)
 	isChanged := attributes.IsPublic != row.Attributes.IsPublic || !slices.Equal(attributes.Tags, row.Attributes.Tags)
 	edited := *row
-	if isChanged && t.Format >= model.Format4 && !command.SkipsHistory {
-		edited.RecordAttributeChange(t.batch.time, attributes.Tags, key.bucket.Versioning == model.VersioningEnabled)
+	switch keepsFormer := key.bucket.Versioning == model.VersioningEnabled; {
+	case !isChanged || t.Format < model.Format4 || command.SkipsHistory:
+	case t.Format >= model.Format6 && slices.Equal(attributes.Tags, row.Attributes.Tags):
+		edited.RecordACLChange(t.batch.time, keepsFormer)
+	default:
+		edited.RecordAttributeChange(t.batch.time, attributes.Tags, keepsFormer)
 	}
 	edited.Attributes = attributes
 	update := mutation{
