@@ -65,7 +65,7 @@ A write gets 503 if its gateway disagrees with such a step, or if the gateway's 
 The error names both times. Correct the wrong clocks, and the writes succeed again.
 
 The command fails unless the metadata nodes' clocks agree with that of its own host. Existing versions keep their dates, so a key's next version can have an
-earlier `Last-Modified` than the one before. Conditional requests still notice that change, except for a key that was deleted before the command and is uploaded again.
+earlier `Last-Modified` than the one before. Conditional requests still notice that change, [also after a delete](bugs/deleted-key-hides-change-after-clock-set.md).
 
 A time that has now occurred twice means its second occurrence. `undo` reports a key as `unknown` if it cannot tell on which side of the command
 its tags or its ACL changed. For a time at which the cluster time may have been wrong, it needs `--ignore-clock`.

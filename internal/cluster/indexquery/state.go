@@ -30,6 +30,8 @@ type State struct {
 	IsIndexFull bool `cbor:"170,keyasint,omitempty"`
 	// HasStaleLabels means that StaleLabels.Count is not zero.
 	HasStaleLabels bool `cbor:"879,keyasint,omitempty"`
+	// DeletedDates needs model.Format6.
+	DeletedDates model.DeletedDates `cbor:"1454,keyasint,omitzero"`
 
 	// Leader and Members are addresses. They are routing hints and not part of the view.
 	Leader  string   `cbor:"8,keyasint,omitempty"`

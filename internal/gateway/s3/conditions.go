@@ -17,7 +17,8 @@ import (
 type readConditions struct {
 	ifMatch, ifNoneMatch, ifModifiedSince, ifUnmodifiedSince string
 	// isLatest means that the request names no version, so its dates may be those of another one.
-	isLatest bool
+	isLatest     bool
+	deletedDates model.DeletedDates
 	// namePrefix precedes the name of each header.
 	namePrefix string
 }
@@ -31,7 +32,8 @@ func (c readConditions) evaluate(object *model.Object) (isModified bool, err err
 			return c.isLatest && object.SharesDate
 		}
 		// A later date, up to PromotedAt or HiddenDate, may come from another version that was deleted.
-		return modifiedAt > date || (c.isLatest && date <= max(object.PromotedAt/1000, object.HiddenDate))
+		return modifiedAt > date || (c.isLatest &&
+			(date <= max(object.PromotedAt/1000, object.HiddenDate) || c.deletedDates.MayPrecede(date, object)))
 	}
 	if c.ifMatch != "" {
 		if !matchETagList(c.ifMatch, object) {

@@ -83,6 +83,7 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 		ifModifiedSince:   r.getHeader(copySourceHeader + "-If-Modified-Since"),
 		ifUnmodifiedSince: r.getHeader(copySourceHeader + "-If-Unmodified-Since"),
 		isLatest:          source.isLatest,
+		deletedDates:      h.index.GetState().DeletedDates,
 		namePrefix:        "x-amz-copy-source-",
 	}
 	isModified, err := conditions.evaluate(source.object)

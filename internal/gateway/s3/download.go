@@ -56,6 +56,7 @@ func (r *request) evaluateReadConditions(overrides []model.Pair) (isModified boo
 		ifModifiedSince:   r.getHeader("If-Modified-Since"),
 		ifUnmodifiedSince: r.getHeader("If-Unmodified-Since"),
 		isLatest:          r.version == model.LatestVersion,
+		deletedDates:      r.index.GetState().DeletedDates,
 	}.evaluate(r.object)
 	if isModified || err != nil {
 		return isModified, err

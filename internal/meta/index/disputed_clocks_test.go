@@ -146,3 +146,22 @@ func TestClockSetKeepsTheRemainingTimeOfAMaintenance(t *testing.T) {
 	until := time.UnixMilli(f.GetMap().GetNode(2).MaintenanceUntil)
 	require.WithinDuration(t, f.now.Add(time.Hour), until, 5*time.Second)
 }
+
+func TestClockSetRemembersTheDatesOfDeletedObjects(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	f.requireCommit(f.buildPut(bucket, "earlier"))
+	f.advanceTime(2*time.Second, time.Second)
+	f.now = f.now.Add(365 * day)
+	wrongDate := f.requireCommit(f.buildPut(bucket, "photo")).ModifiedAt / 1000
+	f.advanceTime(2*time.Second, time.Second)
+	f.requireCommit(buildDelete(bucket, "photo", model.LatestVersion))
+	f.setClock(-365 * day)
+	f.requireCommit(f.buildPut(bucket, "photo"))
+
+	deleted, current := f.GetState().DeletedDates, f.resolveObject("photos", "photo", model.LatestVersion)
+	require.True(t, deleted.MayPrecede(wrongDate, current))
+	require.False(t, deleted.MayPrecede(f.now.Add(day).Unix(), current), "no object has had that date")
+	require.False(t, deleted.MayPrecede(wrongDate, f.resolveObject("photos", "earlier", model.LatestVersion)))
+}

@@ -22,11 +22,13 @@ func (t *Transaction) advanceTime(batch *indexcmd.Batch) int64 {
 	if t.Format < model.Format5 {
 		return t.selectTimestamp(batch.Time)
 	}
+	formerTime := t.Time
 	if stamp := batch.Stamp; stamp == nil {
 		t.Time = max(t.Time, batch.Time) // No leader has proposed the batch. A tool applies it to its own index.
 	} else if stamp.ResetIndex == t.GetLastClockReset().Index {
 		t.Time = max(t.Time, stamp.Time)
 	}
+	t.recordForwardStep(formerTime)
 	if t.SingleClock != nil {
 		t.SingleClock = t.SingleClock.AddTimestamp(t.Time)
 	}
@@ -101,6 +103,7 @@ func (t *Transaction) limitRecordedTimes() {
 		*recorded = min(*recorded, t.Time)
 	}
 	if t.Format >= model.Format6 {
+		t.recordDeletedDates()
 		if next := t.PlacementMap.ShiftMaintenances(t.GetLastClockReset().FormerTime, t.Time); next != t.PlacementMap {
 			t.storeMap(next)
 		}

@@ -89,6 +89,9 @@ func (t *Transaction) recordHiddenDate(key keyState) {
 	if t.Format < model.Format5 {
 		minDate = t.selectTimestamp(0) / millisecondsPerSecond
 	}
+	if t.Format >= model.Format6 {
+		t.MaxDeletedDate = max(t.MaxDeletedDate, date)
+	}
 	if date < minDate {
 		return
 	}
@@ -98,4 +101,34 @@ func (t *Transaction) recordHiddenDate(key keyState) {
 		t.MaxHiddenDate = max(t.MaxHiddenDate, date)
 		t.hiddenDateBounds[hash.GetSlot()] = max(date, row.GetHighestDate())
 	}
+}
+
+// recordForwardStep maintains Header.LargestStep. No object has a date within that step.
+func (t *Transaction) recordForwardStep(formerTime int64) {
+	largest := t.LargestStep[1] - t.LargestStep[0]
+	if t.LargestStep[0] == 0 {
+		largest = 0 // The step to the first time of a new cluster would outweigh every other.
+	}
+	if t.Format >= model.Format6 && t.Time-formerTime > max(largest, model.ClockTolerance.Milliseconds()) {
+		t.LargestStep = [2]int64{formerTime, t.Time}
+	}
+}
+
+// recordDeletedDates follows a backward step. The range omits the forward step that it corrects, so that an error
+// of a year does not make a year of dates ambiguous.
+func (t *Transaction) recordDeletedDates() {
+	now := t.Time / millisecondsPerSecond
+	dates := model.DeletedDates{ResetAt: now, First: now, Last: t.MaxDeletedDate}
+	if t.LargestStep[0] <= t.Time {
+		dates.First = max(now, t.LargestStep[1]/millisecondsPerSecond)
+	}
+	if former := t.DeletedDates; dates.Last >= dates.First {
+		if t.DeletedDates = dates; former.Last >= now {
+			t.DeletedDates = model.DeletedDates{
+				ResetAt: min(former.ResetAt, now), First: min(former.First, dates.First),
+				Last: max(former.Last, dates.Last),
+			}
+		}
+	}
+	t.MaxDeletedDate, t.LargestStep = 0, [2]int64{}
 }

@@ -113,6 +113,11 @@ type Header struct {
 	AgeLimits AgeLimits `cbor:"1450,keyasint,omitempty"`
 	// UsedReserveBytes estimates the growth since model.Settings.IndexFull was set, and needs model.Format6.
 	UsedReserveBytes int64 `cbor:"1453,keyasint,omitempty"`
+	// DeletedDates and the next two fields need model.Format6. MaxDeletedDate is the highest date of a deleted object
+	// since the last reset, in seconds. LargestStep is the cluster time before and after a forward step since then.
+	DeletedDates   model.DeletedDates `cbor:"1454,keyasint,omitzero"`
+	MaxDeletedDate int64              `cbor:"1455,keyasint,omitempty"`
+	LargestStep    [2]int64           `cbor:"1456,keyasint,omitzero"`
 }
 
 // LimitByClusterTime returns timestamp, but from model.Format5 on at most the cluster time.
@@ -188,6 +193,7 @@ func (s *State) BuildWireState() indexquery.State {
 		HasStaleLabels:   s.StaleLabelCount > 0,
 		IsIndexFull:      s.Settings.IndexFull,
 		LostVersionCount: s.Settings.LostVersionCount,
+		DeletedDates:     s.DeletedDates,
 		DataKeyCount:     len(s.DataKeys.Keys),
 	}
 }
