@@ -8,7 +8,7 @@ recovery removes the other reason for that search, but not this one.
 
 ## Design
 
-The command builds the former index in a temporary directory, compares it with the running one, and commits the differences like any client.
+The command builds the former index in temporary files, compares it with the running one, and commits the differences like any client.
 
 - **Compare the indexes, and do not read the later log.** The log would name only the touched keys, but it is not always there: a single
   backup has none, an archive has gaps, and the last second is only on the metadata nodes. A comparison needs nothing else, handles both
@@ -26,9 +26,7 @@ The command builds the former index in a temporary directory, compares it with t
 
 ## Limits
 
-A returned object has a new version ID and date. A client's delete during the run leaves no trace in a bucket without versioning, so that key
-can return. An object that was re-encrypted after the time and then deleted is reported as lost once its first blobs are collected, even if
-the later ones are still within the grace period.
+A returned object has a new version ID and date. The index [records what clients change](bugs/restore-until-undoes-concurrent-changes.md) during a run.
 
 ## Test
 
@@ -45,7 +43,7 @@ second run must do nothing. It passed with ten further seeds.
 | `retag`, `relock` | A version gets back its tags and ACL, or its [lock](../docs/object-lock.md) |
 | `keep`, `export` | A later upload that would be destroyed, or an old version that was removed, is saved in `salvaged-BUCKET` |
 | `private` | The bucket now refuses the former public ACL |
-| `skip` | A client has written the key since the command began, and that write stays |
+| `skip` | A client has changed or deleted the key during this or an earlier run to the same time, and that change stays. Without a key, the client has deleted the bucket |
 | `lost` | The bytes were collected. The key stays as it is, and the command exits with 1 |
 | `failed` | The line names the cause. Run the command again |
 | `unchanged` | A setting, a policy or an access key differs, and stays as it is now. Check that no policy would expose the returned objects |

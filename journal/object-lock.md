@@ -63,7 +63,7 @@ Of 2,252 versions, 1,909 were removed, none before its date. None of the 6,044 r
 |---|---|
 | Lifecycle rules | They skip a locked version until its lock has ended |
 | [`undo`](../docs/mistakes.md) | It only adds versions, and changes no lock |
-| [`restore --until`](../docs/mistakes.md) | It puts back the holds and retentions that were removed after that time, and removes none. It fails for a version that now has a shorter retention in the other mode, until that has ended. What it exports to `salvaged-BUCKET` has no lock |
+| [`restore --until`](../docs/mistakes.md) | It puts back the holds and retentions that were removed after that time, and removes none. It fails for a version that now has a shorter retention in the other mode, until that has ended. A destroyed version that it exports to `salvaged-BUCKET` has its lock there |
 | [`check-erased`](../docs/deletes.md) | A hidden locked version makes its bucket a holder, like any other old version |
 | [Mirror](../docs/mirror.md) | It copies no locks, because it copies no old versions. Give the destination a default retention of its own. A refused delete can make it copy a small object again |
 | `object drop-lost`, `finish-restore` | They name a locked version without bytes, keep it, and exit with 1. Its partition stays unverified until a disk returns or the lock ends |

@@ -58,8 +58,8 @@ On a virtual machine with 8 cores and six data nodes, one check of a bucket with
 | `metadata_node` | Within 4 days by default |
 | `event_backlog` | When the [destination](../docs/events.md) has accepted its events, or you have discarded them. The metadata nodes' period starts then |
 | `recovery_log` | One checkpoint and one grace period after a member has erased its files |
-| `backup` | When the older backups under `--backups` have been removed |
-| `restore` | When `finish-restore` has ended. Give a time after it, and after the deletes that you repeated |
+| `backup` | When the older backups under `--backups` have been removed, and each of those directories has a newer one |
+| `restore` | When `finish-restore` has ended. Give a time after it, and after the deletes that you repeated. With a bucket's name: when you have deleted the returned objects again, or pass `--keep-restored-objects` |
 | `mirror` | Within a minute, plus up to two periods of its `--delete-delay`. An unanswered write adds 20 minutes and two more periods |
 | `destination` | When you have checked the mirror's destination yourself, and pass `--checked-destinations` |
 

@@ -16,7 +16,7 @@ import (
 type checkErasedCommand struct {
 	adminFlags
 	clockFlags
-	Target              string        `arg:"" optional:"" placeholder:"BUCKET[/PREFIX]" help:"Look for old versions only here. All disks are checked in any case."`
+	Target              keySelection  `arg:"" optional:"" placeholder:"BUCKET[/PREFIX]" help:"Look for old versions only here. All disks are checked in any case."`
 	Before              pastTime      `required:"" placeholder:"TIME" help:"A time such as 2027-01-08T14:05:00Z, or a duration before now such as 96h."`
 	VersionsGone        pastTime      `placeholder:"TIME" help:"For buckets with versioning or removed tags, a time by which the deleted versions had expired or been removed."`
 	Backups             []string      `xor:"backups" sep:"none" type:"existingdir" placeholder:"DIRECTORY" help:"A directory that holds backups of the index. Repeat it for each."`
@@ -24,6 +24,7 @@ type checkErasedCommand struct {
 	CheckedDestinations bool          `help:"State that you have checked the destination of every mirror."`
 	WipedReplacedDisks  bool          `help:"State that every data disk that was replaced has been wiped or destroyed."`
 	WipedUnknownDisks   bool          `help:"State that every data disk that a restored index lacks has been retired, wiped or destroyed."`
+	KeepRestoredObjects bool          `help:"State that every object that undo or restore --until has brought back is meant to stay."`
 	Timeout             time.Duration `default:"10m" help:"How long a data node may take to compare its disk with the index and to erase."`
 }
 
@@ -52,13 +53,14 @@ func (c *checkErasedCommand) runCheck(ctx context.Context) (*deletionproof.Repor
 	if err := c.checkClock(ctx, client); err != nil {
 		return nil, err
 	}
-	bucket, prefix := splitBucketAndPrefix(c.Target)
+	bucket, prefix := c.Target.bucket, c.Target.prefix
 	return deletionproof.Run(ctx, client, deletionproof.Options{
 		Before: c.Before.Time, Bucket: bucket, Prefix: prefix, BackupDirectories: c.Backups, HasNoBackups: c.NoBackups,
 		HasCheckedDestinations: c.CheckedDestinations, FindOldestBackupFile: archive.FindOldestFile,
 		FindLowestBackupIndex: archive.FindLowestLogIndex,
 		NodeTimeout:           c.Timeout, OnProgress: newProgressPrinter(), VersionsGoneAt: c.VersionsGone.Time,
 		HasWipedReplacedDisks: c.WipedReplacedDisks, HasWipedUnknownDisks: c.WipedUnknownDisks,
+		KeepsRestoredObjects: c.KeepRestoredObjects, HasArchive: archive.HasArchive,
 	})
 }
 

@@ -25,7 +25,7 @@ type objectStore struct {
 func newObjectStore(client *metaclient.Client) *objectStore {
 	keys := keyring.New(client)
 	blobs := dataclient.New(dataclient.Config{
-		Maps: client, Transport: client.GetTransport(), Keys: keys, Stripes: client,
+		Maps: client, Transport: client.GetTransport(), Keys: keys, Stripes: client, ReadsFromAnyNode: true,
 	})
 	newStore := func() *objects.Store {
 		return objects.NewStore(client, blobs, keys, objects.NewMemory(maxTransferCount*2*model.MaxBlobSize, nil, nil))

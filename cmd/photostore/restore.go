@@ -73,7 +73,7 @@ type restoreCommand struct {
 	AcceptLoss           bool     `help:"The last resort if the recovery log has a gap: restore only the backup, or the log before the gap. Later changes are lost, and the cluster stays closed."`
 	Open                 bool     `help:"With --accept-loss, let clients in at once, although revoked access keys and outdated ACLs may be valid again."`
 	Until                pastTime `placeholder:"TIME" help:"Return every object to its state at this time, by new commits. It needs the directory of backup --follow, and takes a time such as 2027-01-08T14:05:00Z or 90m for 90 minutes ago."`
-	DryRun               bool     `help:"Build the index in a temporary directory on this host, and change nothing. With --until or --revert, print the plan."`
+	DryRun               bool     `help:"Build the index in temporary files on this host, and change nothing. With --until or --revert, print the plan."`
 }
 
 func (c *restoreCommand) Validate() error {
@@ -82,7 +82,7 @@ func (c *restoreCommand) Validate() error {
 		return errors.New("--revert names its own backup, and excludes a directory, --until and --accept-loss")
 	case c.Directory == "" && c.Revert == "" && (c.RecoveryKey != "" || !c.Until.IsZero()):
 		return errors.New("--recovery-key and --until need the directory of a backup")
-	case c.Only != "" && !c.isRewind():
+	case c.Only.bucket != "" && !c.isRewind():
 		return errors.New("--only needs --until or --revert, and excludes --accept-loss")
 	}
 	return nil

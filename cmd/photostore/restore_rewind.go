@@ -35,8 +35,8 @@ const rewindConcurrency = 32
 // rewindFlags belong to a restore that takes back changes in a running cluster.
 type rewindFlags struct {
 	clockFlags
-	Revert string `type:"path" placeholder:"BACKUP" help:"Return every object to its state in this backup, by new commits in the running cluster."`
-	Only   string `placeholder:"BUCKET[/PREFIX]" help:"Limit --until or --revert to these keys."`
+	Revert string       `type:"path" placeholder:"BACKUP" help:"Return every object to its state in this backup, by new commits in the running cluster."`
+	Only   keySelection `placeholder:"BUCKET[/PREFIX]" help:"Limit --until or --revert to these keys."`
 }
 
 func (c *restoreCommand) isRewind() bool {
@@ -82,9 +82,7 @@ func (c *restoreCommand) rewindObjects(ctx context.Context, recoveryKey *archive
 	if source.ClockResetIndex, err = c.findClockReset(ctx, client); err != nil {
 		return err
 	}
-	return source.UseIndex(ctx, index.Config{}, func(former *index.Index) error {
-		return c.applyFormerIndex(ctx, client, former)
-	})
+	return c.applyFormerIndex(ctx, client, source)
 }
 
 // findClockReset returns archive.Source.ClockResetIndex, if the clocks are fit to select a prefix of the log.
@@ -109,11 +107,23 @@ func (c *restoreCommand) findClockReset(ctx context.Context, client *metaclient.
 	return result.Clock.SelectPrefix(c.Until.UnixMilli()).Reset.Index, nil
 }
 
-func (c *restoreCommand) applyFormerIndex(ctx context.Context, client *metaclient.Client, former *index.Index) error {
+func (c *restoreCommand) applyFormerIndex(ctx context.Context, client *metaclient.Client, source archive.Source) error {
+	target, err := source.GetTime()
+	if err != nil {
+		return err
+	}
 	listing, printProgress := bufio.NewWriter(c.getReportOutput()), newProgressPrinter()
-	ids := model.NewIDCodec(former.GetState().IDKey)
+	var ids *model.IDCodec
 	options := rewind.Options{
-		Former: localIndex{index: former}, IsDryRun: c.DryRun, Concurrency: rewindConcurrency,
+		UseFormer: func(use func(indexread.Index) error) error {
+			return source.UseIndex(ctx, index.Config{}, func(former *index.Index) error {
+				ids = model.NewIDCodec(former.GetState().IDKey)
+				return use(localIndex{index: former})
+			})
+		},
+		ScanLaterBatches: func(visit func(*indexcmd.Batch) bool) error { return source.ScanLaterBatches(ctx, visit) },
+		Bucket:           c.Only.bucket, Prefix: c.Only.prefix,
+		Target: target, IsDryRun: c.DryRun, Concurrency: rewindConcurrency,
 		OnEvent: func(event rewind.Event) {
 			if c.DryRun || slices.Contains(rewind.ExceptionalActions, event.Action) {
 				fmt.Fprintln(listing, formatRewindEvent(event, ids))
@@ -125,7 +135,6 @@ func (c *restoreCommand) applyFormerIndex(ctx context.Context, client *metaclien
 			printProgress("%s", formatRewindCounts(report))
 		},
 	}
-	options.Bucket, options.Prefix = splitBucketAndPrefix(c.Only)
 	report, err := rewind.Run(ctx, rewindCluster{client, newObjectStore(client)}, options)
 	if err != nil && report != nil && !c.DryRun {
 		err = fmt.Errorf("%w; to continue, run the command again%s", err,
@@ -208,19 +217,17 @@ func (c rewindCluster) FindMissingBlobs(
 	return missing, nodeErr, err
 }
 
-func (c rewindCluster) CopyObject(
-	ctx context.Context, source *model.Object, bucket *model.Bucket, attributes model.Attributes,
-	lock model.ObjectLock, condition indexcmd.Condition,
-) error {
+func (c rewindCluster) CopyObject(ctx context.Context, request rewind.Copy) error {
+	source := request.Source
 	content, err := c.store.readers.OpenReader(ctx, source, 0, source.Size)
 	if err != nil {
 		return err
 	}
 	defer content.Close()
 	_, err = c.store.writers.Put(ctx, objects.PutRequest{
-		Requester: metaclient.NoRequester, Bucket: bucket, Key: source.Key, Attributes: attributes,
-		Condition: condition, StorageClass: source.StorageClass, Lock: lock, IgnoresQuota: true,
-		Original: source, FirstVersion: source.GetFirstVersion(),
+		Requester: metaclient.NoRequester, Bucket: request.Bucket, Key: source.Key, Attributes: request.Attributes,
+		Condition: request.Condition, StorageClass: source.StorageClass, Lock: request.Lock, IgnoresQuota: true,
+		Rewind: request.Rewind, Original: source, FirstVersion: source.GetFirstVersion(),
 		Payload: objects.Payload{Reader: content, Size: source.Size, KnownMD5: &source.MD5},
 	})
 	return err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"time"
 
 	"photostore/internal/ops/undo"
@@ -15,10 +14,10 @@ import (
 type undoCommand struct {
 	adminFlags
 	clockFlags
-	Target      string   `arg:"" placeholder:"BUCKET[/PREFIX]" help:"A bucket with versioning, and optionally a key prefix."`
-	To          pastTime `required:"" placeholder:"TIME" help:"The time whose state returns, such as 2027-01-08T14:05:00Z, or a duration before now, such as 90m."`
-	DeletesOnly bool     `help:"Bring back what was deleted after that time, and keep later uploads and overwrites."`
-	DryRun      bool     `help:"Change nothing. Print each key's action, a tab and BUCKET/KEY."`
+	Target      keySelection `arg:"" placeholder:"BUCKET[/PREFIX]" help:"A bucket with versioning, and optionally a key prefix."`
+	To          pastTime     `required:"" placeholder:"TIME" help:"The time whose state returns, such as 2027-01-08T14:05:00Z, or a duration before now, such as 90m."`
+	DeletesOnly bool         `help:"Bring back what was deleted after that time, and keep later uploads and overwrites."`
+	DryRun      bool         `help:"Change nothing. Print each key's action, a tab and BUCKET/KEY."`
 
 	AssumeNoLostChanges bool `help:"Accept a time whose changes a restore has lost. The undo then returns to the state of the backup."`
 }
@@ -32,7 +31,7 @@ func (c *undoCommand) Run(ctx context.Context) error {
 	if err := c.checkClock(ctx, client); err != nil {
 		return err
 	}
-	bucket, prefix := splitBucketAndPrefix(c.Target)
+	bucket, prefix := c.Target.bucket, c.Target.prefix
 	listing, printProgress := bufio.NewWriter(os.Stdout), newProgressPrinter()
 	printKey := func(label, key string) {
 		if !c.JSON {
@@ -42,6 +41,7 @@ func (c *undoCommand) Run(ctx context.Context) error {
 	report, err := undo.Run(ctx, client, undo.Options{
 		Bucket: bucket, Prefix: prefix, Time: c.To.Time, UndoesOnlyDeletes: c.DeletesOnly, IsDryRun: c.DryRun,
 		AssumesNoLostChanges: c.AssumeNoLostChanges, IgnoresClock: c.IgnoreClock,
+		RefusesListedTime: !c.DeletesOnly, // That keeps every later upload.
 		OnKey: func(key string, action undo.Action) {
 			if c.DryRun || action == undo.ActionSkip || action == undo.ActionUnknown || action == undo.ActionLost {
 				printKey(string(action), key)
@@ -99,10 +99,4 @@ func formatUndoCounts(report *undo.Report) string {
 		text += fmt.Sprintf("; %d made private, because the bucket refuses public ACLs", report.PrivateCount)
 	}
 	return text
-}
-
-// splitBucketAndPrefix accepts BUCKET, BUCKET/PREFIX and their s3:// URLs.
-func splitBucketAndPrefix(text string) (bucket, prefix string) {
-	bucket, prefix, _ = strings.Cut(strings.TrimPrefix(text, "s3://"), "/")
-	return bucket, prefix
 }

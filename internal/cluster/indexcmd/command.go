@@ -126,6 +126,13 @@ type Command struct {
 	AcknowledgeEvents *AcknowledgeEvents `cbor:"931,keyasint,omitempty"`
 	RecordInventory   *RecordInventory   `cbor:"1011,keyasint,omitempty"`
 
+	// BeginRewind, FinishRewind and Rewind need model.Format6.
+	BeginRewind  *BeginRewind `cbor:"1400,keyasint,omitempty"`
+	FinishRewind *RewindID    `cbor:"1401,keyasint,omitempty"`
+	// Rewind may accompany a change of a key, or CreateBucket. The command then fails with
+	// model.CodePreconditionFailed if anybody else has changed the key, or deleted the bucket, during that rewind.
+	Rewind RewindID `cbor:"1402,keyasint,omitempty"`
+
 	// IsBackdated may accompany a PutObject that has an upload. It then takes effect just before a later write or
 	// delete of its key, or fails with model.CodeConflict. Both fields need model.Format3.
 	IsBackdated      bool       `cbor:"85,keyasint,omitempty"`
@@ -175,6 +182,8 @@ type CommandResult struct {
 	Upload model.UploadID `cbor:"6,keyasint,omitempty"`
 	// IsSealed is set by a CompleteUpload whose parts are all sealed.
 	IsSealed bool `cbor:"20,keyasint,omitempty"`
+	// Rewind is set by BeginRewind.
+	Rewind *BegunRewind `cbor:"1400,keyasint,omitempty"`
 }
 
 // ObjectKey names a key in one creation of a bucket.

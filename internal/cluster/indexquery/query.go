@@ -49,6 +49,8 @@ type Query struct {
 	Stripes []model.BlobID `cbor:"816,keyasint,omitempty"`
 	Coding  *CodingQuery   `cbor:"817,keyasint,omitempty"`
 
+	RewindChanges *RewindChangesQuery `cbor:"1400,keyasint,omitempty"`
+
 	// IgnoresClosure answers Resolve for an admin command although the cluster is closed to clients.
 	IgnoresClosure bool `cbor:"56,keyasint,omitempty"`
 }
@@ -97,6 +99,8 @@ type QueryResult struct {
 	// FirstLiveShards has, for each of Stripes, the lowest shard whose member still lives in the stripe.
 	FirstLiveShards []uint8     `cbor:"1260,keyasint,omitempty"`
 	Coding          *CodingPage `cbor:"817,keyasint,omitempty"`
+	// RewindChanges has an element for each of RewindChangesQuery.Keys.
+	RewindChanges []bool `cbor:"1400,keyasint,omitempty"`
 	// RemovedDeleteTimes has a time in the same unit, or zero, for each of Query.RemovedDeletes.
 	RemovedDeleteTimes []int64 `cbor:"140,keyasint,omitempty"`
 	// SealedTagReleaseTimes is that of rows.Header, and accompanies Settings.

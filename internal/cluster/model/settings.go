@@ -79,6 +79,10 @@ type ErasureState struct {
 	// have a generation below Format4Generation.
 	Format4UpgradedAt int64      `cbor:"230,keyasint,omitempty"`
 	Format4Generation Generation `cbor:"231,keyasint,omitempty"`
+	// RevivalChangedAt is when a version last got a VersionOrigin.UndoTarget, or released its blobs with one.
+	// EarliestUndoTarget is the lowest of those targets. They are stored from Format6.
+	RevivalChangedAt   int64 `cbor:"1400,keyasint,omitempty"`
+	EarliestUndoTarget int64 `cbor:"1401,keyasint,omitempty"`
 }
 
 // RestoreKind says how the current lineage began. The values are stored.

@@ -51,16 +51,19 @@ type Config struct {
 	ReconstructionBytes int64
 	// Zone, unless empty, is the gateway's zone, whose replicas its reads prefer.
 	Zone string
+	// ReadsFromAnyNode asks the other nodes after a blob's holders. No rebalance moves a blob that has left the index.
+	ReadsFromAnyNode bool
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
 
 // Client is safe for concurrent use.
 type Client struct {
-	maps      MapSource
-	transport *rpc.Client
-	keys      KeySource
-	link      *Link
+	maps             MapSource
+	transport        *rpc.Client
+	keys             KeySource
+	link             *Link
+	readsFromAnyNode bool
 	// cache is nil if it is turned off.
 	cache *blobCache
 	// origin is the zero of getTime.
@@ -80,6 +83,7 @@ type Client struct {
 func New(config Config) *Client {
 	client := &Client{maps: config.Maps, transport: config.Transport, keys: config.Keys, origin: time.Now()}
 	client.NodeSelector = NewNodeSelector(newSystemRandomness(), config.Transport.CheckRoute, config.Metrics)
+	client.readsFromAnyNode = config.ReadsFromAnyNode
 	client.zone = ring.NewLocalZone(config.Zone)
 	crossZoneBytes := promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "photostore_gateway_cross_zone_bytes_total",

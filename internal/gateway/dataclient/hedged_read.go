@@ -45,6 +45,9 @@ func (c *Client) readFromHolders(ctx context.Context, placementMap *ring.Map, re
 	plan := &hedgedRead{client: c, placementMap: placementMap, read: read}
 	plan.order.listHolders(c.NodeSelector, placementMap, read.blob.ID, c.getTime())
 	plan.order.preferLocalZone(read.span.Length, c.getTime())
+	if c.readsFromAnyNode {
+		plan.order.appendOtherNodes(placementMap)
+	}
 	if !plan.order.hasNext() {
 		return nil, fmt.Errorf("its partition has no holder at epoch %d", placementMap.GetEpoch())
 	}

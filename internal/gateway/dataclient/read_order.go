@@ -74,6 +74,16 @@ func (o *readOrder) listHolders(selector *NodeSelector, placementMap *ring.Map, 
 	}
 }
 
+// appendOtherNodes adds the live nodes that are not holders.
+func (o *readOrder) appendOtherNodes(placementMap *ring.Map) {
+	holders := o.unasked
+	for node := range placementMap.Nodes() {
+		if !node.Health.IsDown && !slices.Contains(holders, node) {
+			o.unasked = append(o.unasked, node)
+		}
+	}
+}
+
 // preferLocalZone moves a healthy owner in the gateway's zone to the front, unless that would waste the flash.
 //
 // If each zone read from its own owner, all N flash caches would hold the same blobs. So where the preferred reader

@@ -41,9 +41,10 @@ type PutRequest struct {
 	Source       indexcmd.SelfCopy
 	StorageClass model.StorageClass
 	Payload      Payload
-	// Lock and IgnoresQuota are those of the manifest and the command.
+	// Lock, IgnoresQuota and Rewind are those of the manifest and the command.
 	Lock         model.ObjectLock
 	IgnoresQuota bool
+	Rewind       indexcmd.RewindID
 	// Original, unless nil, is the version whose verified body is Payload. The new version keeps its entity tag,
 	// checksum and parts.
 	Original *model.Object
@@ -57,7 +58,7 @@ type PutRequest struct {
 func (r *PutRequest) buildCommand(summary model.Object) indexcmd.Command {
 	summary.Key, summary.StorageClass, summary.FirstVersion = r.Key, r.StorageClass, r.FirstVersion
 	summary.Lock = r.Lock
-	return indexcmd.Command{IgnoresQuota: r.IgnoresQuota, PutObject: &indexcmd.PutObject{
+	return indexcmd.Command{IgnoresQuota: r.IgnoresQuota, Rewind: r.Rewind, PutObject: &indexcmd.PutObject{
 		Bucket: r.Bucket.ID, Object: summary, Condition: r.Condition, Source: r.Source, EventType: r.EventType,
 	}}
 }

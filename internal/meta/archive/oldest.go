@@ -68,6 +68,15 @@ func readLogIndex(path string) (_ model.LogIndex, hasIndex bool, _ error) {
 	return 0, err != nil, nil
 }
 
+// HasArchive reports whether directory holds an archive, at any depth.
+func HasArchive(directory string) (isFound bool, err error) {
+	err = walkFiles(directory, map[string]bool{}, func(path string) error {
+		isFound = isFound || filepath.Base(path) == chainRecordName
+		return nil
+	})
+	return isFound, err
+}
+
 // walkFiles visits the files under directory. visitedRoots has resolved paths, and ends a cycle of symbolic links.
 func walkFiles(directory string, visitedRoots map[string]bool, visit func(path string) error) error {
 	root, err := filepath.EvalSymlinks(directory)

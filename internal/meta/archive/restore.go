@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -30,6 +31,21 @@ type Source struct {
 	OnEarlyEnd func(endedAt time.Time)
 	// OnHistory, unless nil, receives the terms of the log up to the state.
 	OnHistory func(model.History)
+}
+
+// GetTime returns the time of the state, without building it.
+func (s Source) GetTime() (time.Time, error) {
+	if !s.Until.IsZero() {
+		return s.Until, nil
+	} else if !isArchive(s.Directory) {
+		manifest, err := readManifest(s.Directory)
+		return manifest.CreatedAt, err
+	}
+	chains, err := loadChains(s.Directory)
+	if len(chains) == 0 {
+		return time.Time{}, cmp.Or(err, fmt.Errorf("the archive %s is empty", s.Directory))
+	}
+	return chains[len(chains)-1].UpdatedAt, nil
 }
 
 // UseIndex builds the state in an index.UseTemporary, and passes it to use.

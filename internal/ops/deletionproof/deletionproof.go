@@ -2,6 +2,7 @@
 // disk, and otherwise names what may still hold it. It follows a deleted object through its stages:
 //
 //  1. A bucket with versioning, or a bucket of salvage, may keep it as a version (versions.go).
+//     An undo may have brought it back (revivals.go).
 //  2. Its blobs stay in the index for the grace period, and then on the data nodes until those have
 //     overwritten them (blobs.go). The parity of a stripe keeps them until it is rewritten (stripes.go).
 //     If a copy shares them, they keep its key and attributes until that copy is rewritten (copies.go).
@@ -39,12 +40,16 @@ type Options struct {
 	FindOldestBackupFile func(directory string) (path string, copiedAt time.Time, err error)
 	// FindLowestBackupIndex does so by the position in the log.
 	FindLowestBackupIndex func(directory string) (path string, index model.LogIndex, err error)
+	// HasArchive reports whether directory holds an archive, at any depth.
+	HasArchive func(directory string) (bool, error)
 	// HasCheckedDestinations states that the mirrors' destinations have erased what they were told to delete.
 	HasCheckedDestinations bool
 	// HasWipedReplacedDisks states that the replaced disks that have left the cluster are wiped or destroyed.
 	HasWipedReplacedDisks bool
 	// HasWipedUnknownDisks states the same of the disks that a restored index lacks.
 	HasWipedUnknownDisks bool
+	// KeepsRestoredObjects states that the objects that an undo or a rewind has brought back are meant to stay.
+	KeepsRestoredObjects bool
 	// NodeTimeout is how long a data node may take to compare its disk and to erase.
 	NodeTimeout time.Duration
 	// OnProgress may be called concurrently.
@@ -94,12 +99,18 @@ type checker struct {
 	// hasLostDeletes means that a restore has taken back the deletes before the given time. Any later delete may be
 	// the repetition of one.
 	hasLostDeletes bool
+	// hasEarlierUndoTarget means that an undo or a rewind has returned to a time before the given one.
+	hasEarlierUndoTarget bool
 }
 
 // Run fails only if the index or a backup directory cannot be read.
 func Run(ctx context.Context, index *metaclient.Client, options Options) (*Report, error) {
 	c := &checker{Options: options, index: index}
 	restores, err := c.applyRestores(ctx)
+	if err != nil {
+		return nil, err
+	}
+	revivals, err := c.applyRevivals(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +138,7 @@ func Run(ctx context.Context, index *metaclient.Client, options Options) (*Repor
 	if err != nil {
 		return nil, err
 	}
-	holders = append(holders, uploads, replacedDisks, restores)
+	holders = append(holders, uploads, replacedDisks, restores, revivals)
 	all := append([]Holder{}, slices.Concat(holders...)...) // JSON shows an empty array, not null.
 	return &Report{Before: options.Before.UTC(), IsErased: len(all) == 0, Holders: all}, ctx.Err()
 }

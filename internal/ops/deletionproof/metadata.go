@@ -6,6 +6,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
@@ -38,9 +39,13 @@ func (c *checker) checkMetadata(ctx context.Context) (holders []Holder, err erro
 		holders = append(holders, backups...)
 	}
 	result, _, err := c.index.Query(ctx, indexquery.Query{Settings: true})
+	if err != nil {
+		return nil, err
+	}
+	missing, err := c.findMissingBackups(time.Since(time.UnixMilli(result.Settings.LastArchiveAt)))
+	holders = append(holders, missing...)
 	// A restore records its backup only from release 0.4.0 and model.Format2 on.
-	hasBackup := err == nil &&
-		(result.Settings.LastBackupAt != 0 || result.Settings.RestoreKind != model.RestoreUnknown)
+	hasBackup := result.Settings.LastBackupAt != 0 || result.Settings.RestoreKind != model.RestoreUnknown
 	if hasBackup && len(c.BackupDirectories) == 0 && !c.HasNoBackups {
 		holders = append(holders, Holder{
 			Kind:   KindBackup,

@@ -13,7 +13,7 @@ import (
 )
 
 func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err error) {
-	var clearedBuckets []Holder
+	var clearedBuckets, revivedBuckets []Holder
 	listing, state, err := c.index.Query(ctx, indexquery.Query{ListBuckets: true})
 	if err != nil {
 		return nil, err
@@ -40,6 +40,7 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 			continue
 		}
 		keyCount, heldCount, example := 0, 0, ""
+		var revivals revivalCount
 		err := indexread.WalkKeys(ctx, c.index, bucket.ID, c.Prefix, func(keys []indexread.KeyHistory) error {
 			indexread.ApplyWriteTimes(keys)
 			indexread.ApplyClockResets(keys, resets)
@@ -49,6 +50,7 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 				}
 			}
 			for _, history := range keys {
+				c.countRevivals(&revivals, history)
 				if c.hasLostDeletes {
 					backdateRepeatedChanges(history, c.Before.UnixMilli())
 				}
@@ -73,6 +75,7 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 		if holdsCopies {
 			reason = "it keeps %d versions from a restore, such as %q, which may be copies of deleted objects"
 		}
+		revivedBuckets = append(revivedBuckets, revivals.listHolders(bucket.Name)...)
 		bucketHolders := descriptors.takeHolders(bucket.Name)
 		if heldCount > 0 {
 			holder := Holder{KindBucket, bucket.Name, fmt.Sprintf(reason, heldCount, example)}
@@ -87,7 +90,8 @@ func (c *checker) checkVersions(ctx context.Context) (holders []Holder, err erro
 	}
 	// This follows the listing of the buckets, so that a bucket is in one of the two.
 	deletedBuckets, err := c.checkDeletedBuckets(ctx)
-	return c.appendVersionsGoneAdvice(holders, append(clearedBuckets, deletedBuckets...)), err
+	holders = c.appendVersionsGoneAdvice(holders, append(clearedBuckets, deletedBuckets...))
+	return append(holders, revivedBuckets...), err
 }
 
 // appendVersionsGoneAdvice returns all of holders and clearedBuckets. --versions-gone applies to every bucket, so
@@ -126,8 +130,8 @@ func (c *checker) checkDeletedBuckets(ctx context.Context) ([]Holder, error) {
 		return []Holder{{Kind: KindBucket, Reason: "a bucket with versioning was deleted after that time, " +
 			"and may have kept a version until then"}}, nil
 	case tagReleasedAt >= before:
-		return []Holder{{Kind: KindBucket, Reason: "an object whose blobs may have held a removed tag " +
-			"was deleted or replaced after that time"}}, nil
+		return []Holder{{Kind: KindBucket, Reason: "an object that was brought back, or whose blobs may have held a " +
+			"removed tag, was deleted or replaced after that time"}}, nil
 	case result.Settings.Format4UpgradedAt >= before:
 		return []Holder{{Kind: KindBucket, Reason: "that time precedes the upgrade to format 4, " +
 			"until which the index did not record when blobs with a removed tag were released"}}, nil

@@ -40,6 +40,12 @@ type keyRewinder struct {
 }
 
 func (b *bucketRewinder) executePlans(ctx context.Context, plans []*keyPlan) error {
+	if err := b.skipChangedKeys(ctx, plans); err != nil {
+		return err
+	}
+	if err := b.lockExportBucket(ctx, plans); err != nil {
+		return err
+	}
 	sources, err := b.findSources(ctx, plans)
 	if err != nil {
 		return err
@@ -57,6 +63,24 @@ func (b *bucketRewinder) executePlans(ctx context.Context, plans []*keyPlan) err
 	return workers.Wait()
 }
 
+// skipChangedKeys replaces the plans that the index would refuse. It also decides a dry run.
+func (b *bucketRewinder) skipChangedKeys(ctx context.Context, plans []*keyPlan) error {
+	if len(plans) == 0 {
+		return nil
+	}
+	var keys []string
+	for _, plan := range plans {
+		keys = append(keys, plan.key)
+	}
+	changes, err := b.findChangedKeys(ctx, b.bucket.Name, keys...)
+	for index, isChanged := range changes {
+		if isChanged {
+			plans[index] = b.planKey(plans[index].formerHistory, plans[index].liveHistory, true)
+		}
+	}
+	return err
+}
+
 // findSources reads the former manifests of the versions whose bytes no live version has, and looks for their blobs.
 func (b *bucketRewinder) findSources(
 	ctx context.Context, plans []*keyPlan,
@@ -70,10 +94,59 @@ func (b *bucketRewinder) findSources(
 	if len(versions) == 0 {
 		return nil, nil
 	}
-	objects, err := b.resolveVersions(ctx, b.Former, versions...)
+	objects, err := b.resolveVersions(ctx, b.formerIndex, versions...)
 	if err != nil {
 		return nil, err
 	}
+	found, err := b.findReplacedSources(ctx, objects)
+	if err != nil {
+		return nil, err
+	}
+	sources := map[*indexquery.ListedObject]source{}
+	for index, version := range versions {
+		sources[version] = found[index]
+	}
+	return sources, nil
+}
+
+// findReplacedSources is checkSources, but continues with the blobs that have replaced the missing ones.
+func (b *bucketRewinder) findReplacedSources(ctx context.Context, objects []*model.Object) ([]source, error) {
+	sources, err := b.checkSources(ctx, objects)
+	if err != nil || !slices.ContainsFunc(sources, func(found source) bool { return found.err != nil }) {
+		return sources, err
+	}
+	if b.replacements == nil && b.replacementsErr == nil {
+		b.replacements, b.replacementsErr = loadReplacements(b.ScanLaterBatches)
+	}
+	var successors []*model.Object
+	var sourceIndexes []int
+	for index := range sources {
+		if found := &sources[index]; found.err != nil && b.replacementsErr != nil {
+			found.err = b.replacementsErr
+		} else if found.err != nil {
+			listed, err := b.replacements.listSuccessors(found.object)
+			if err != nil {
+				return nil, err
+			}
+			successors = append(successors, listed...)
+			sourceIndexes = append(sourceIndexes, slices.Repeat([]int{index}, len(listed))...)
+		}
+	}
+	if len(successors) == 0 {
+		return sources, nil
+	}
+	replaced, err := b.findReplacedSources(ctx, successors)
+	for position, found := range replaced {
+		// A version is lost only if each list of its blobs is.
+		if former := &sources[sourceIndexes[position]]; errors.Is(former.err, errBytesLost) || found.err == nil {
+			*former = found
+		}
+	}
+	return sources, err
+}
+
+// checkSources returns a source for each of objects.
+func (b *bucketRewinder) checkSources(ctx context.Context, objects []*model.Object) (sources []source, _ error) {
 	var blobs []model.BlobRef
 	for _, object := range objects {
 		blobs = append(blobs, object.Blobs...)
@@ -83,15 +156,14 @@ func (b *bucketRewinder) findSources(
 		_, isListed := missing[blob.ID]
 		return isListed
 	}
-	sources := map[*indexquery.ListedObject]source{}
-	for index, object := range objects {
+	for _, object := range objects {
 		found := source{object: object}
 		if object.Size > 0 && slices.ContainsFunc(object.Blobs, isMissing) {
 			if found.err = nodeErr; nodeErr == nil {
 				found.err = errBytesLost
 			}
 		}
-		sources[versions[index]] = found
+		sources = append(sources, found)
 	}
 	return sources, err
 }
@@ -116,6 +188,9 @@ func (k keyRewinder) executePlan(ctx context.Context) {
 		isCopied, err := k.exportVersion(ctx, version)
 		if isCopied || err != nil {
 			k.reportOutcome(ActionExport, version, err)
+		}
+		if _, isLocked := k.copyLocks[getContentID(version)]; isLocked && isCopied && err == nil {
+			k.reportOutcome(ActionRelock, nil, nil)
 		}
 	}
 	var updateErr error
@@ -156,9 +231,10 @@ func (k keyRewinder) reportOutcome(action Action, version *indexquery.ListedObje
 	k.reportEvent(event)
 }
 
+// commit changes the key, unless a client has done so during the run.
 func (k keyRewinder) commit(ctx context.Context, command indexcmd.Command) (err error) {
 	if !k.IsDryRun {
-		command.IgnoresQuota = true
+		command.IgnoresQuota, command.Rewind = true, k.id
 		_, err = k.cluster.Commit(ctx, command)
 	}
 	return err
@@ -209,8 +285,10 @@ func (k keyRewinder) changeCurrentObject(ctx context.Context) error {
 		}
 		found.object = objects[0]
 	}
-	lock := k.getActiveLock(k.former.Details.Lock)
-	return k.cluster.CopyObject(ctx, found.object, k.bucket, k.attributes, lock, condition)
+	return k.cluster.CopyObject(ctx, Copy{
+		Source: found.object, Bucket: k.bucket, Attributes: k.attributes, Lock: k.copyLocks[getContentID(k.former)],
+		Condition: condition, Rewind: k.id,
+	})
 }
 
 // readExportedVersions returns the export bucket, which may be nil unless it is created, and the key's versions.
@@ -258,7 +336,7 @@ func (k keyRewinder) keepDisplacedVersion(ctx context.Context) error {
 		if len(exported) > 0 {
 			link.IfNewest = exported[0].Version
 		}
-		err = k.commit(ctx, indexcmd.Command{LinkVersion: link})
+		_, err = k.cluster.Commit(ctx, indexcmd.Command{LinkVersion: link, IgnoresQuota: true})
 	}
 	if err != nil {
 		return fmt.Errorf("keep the later upload: %w", err)
@@ -277,6 +355,7 @@ func (k keyRewinder) exportVersion(ctx context.Context, version *indexquery.List
 	case found.err != nil || k.IsDryRun:
 		return found.err == nil, found.err
 	}
-	attributes := getPrivateAttributes(version)
-	return true, k.cluster.CopyObject(ctx, found.object, bucket, attributes, model.ObjectLock{}, indexcmd.Condition{})
+	lock := k.copyLocks[getContentID(version)]
+	request := Copy{Source: found.object, Bucket: bucket, Attributes: getPrivateAttributes(version), Lock: lock}
+	return true, k.cluster.CopyObject(ctx, request)
 }

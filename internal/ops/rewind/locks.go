@@ -3,6 +3,7 @@ package rewind
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
@@ -19,14 +20,23 @@ func (p *planner) getActiveLock(former model.ObjectLock) (active model.ObjectLoc
 	if former.LegalHold == model.LegalHoldOn {
 		active.LegalHold = former.LegalHold
 	}
-	if former.Retention.RetainUntil > p.startTime {
+	if p.clock.MeasureRetention(former.Retention) > 0 {
 		active.Retention = former.Retention
 	}
 	return active
 }
 
+// mergeLocks returns the legal hold of either lock, and the longer retention.
+func mergeLocks(first, second model.ObjectLock) model.ObjectLock {
+	if second.Retention.RetainUntil > first.Retention.RetainUntil {
+		first.Retention = second.Retention
+	}
+	first.LegalHold = cmp.Or(first.LegalHold, second.LegalHold)
+	return first
+}
+
 // planLocks adds to plan what the live versions lack of the former locks. The lock of a destroyed version passes to
-// the newest live one with its bytes, because nothing else brings that version back.
+// the newest live one with its bytes, or else to the copy that the run makes, because nothing else brings it back.
 func (p *planner) planLocks(plan *keyPlan, former, live history) {
 	required := map[*indexquery.ListedObject]model.ObjectLock{}
 	for index := range former {
@@ -38,11 +48,14 @@ func (p *planner) planLocks(plan *keyPlan, former, live history) {
 		holder := cmp.Or(live.findObject(func(other *indexquery.ListedObject) bool {
 			return other.Version == version.Version && other.MD5 == version.MD5
 		}), live.findContent(version))
-		if other := required[holder].Retention; other.RetainUntil > active.Retention.RetainUntil {
-			active.Retention = other
+		if holder != nil {
+			required[holder] = mergeLocks(active, required[holder])
+			continue
 		}
-		active.LegalHold = cmp.Or(active.LegalHold, required[holder].LegalHold)
-		required[holder] = active
+		if plan.copyLocks == nil {
+			plan.copyLocks = map[contentID]model.ObjectLock{}
+		}
+		plan.copyLocks[getContentID(version)] = mergeLocks(active, plan.copyLocks[getContentID(version)])
 	}
 	for index := range live {
 		version := &live[index]
@@ -67,4 +80,25 @@ func (k keyRewinder) restoreLocks(ctx context.Context) {
 		update.Target = k.getTarget()
 		k.reportOutcome(ActionRelock, nil, k.commit(ctx, indexcmd.Command{UpdateObject: &update}))
 	}
+}
+
+// lockExportBucket lets the export bucket take the locked versions of plans. It precedes their copies, which would
+// conflict with a change of the bucket.
+func (b *bucketRewinder) lockExportBucket(ctx context.Context, plans []*keyPlan) error {
+	exportsLock := func(plan *keyPlan) bool {
+		return slices.ContainsFunc(plan.removed, func(version *indexquery.ListedObject) bool {
+			return plan.copyLocks[getContentID(version)] != model.ObjectLock{}
+		})
+	}
+	if b.IsDryRun || !slices.ContainsFunc(plans, exportsLock) {
+		return nil
+	}
+	bucket, err := b.openExportBucket(ctx, true)
+	if err != nil || bucket.Lock.IsEnabled {
+		return err
+	}
+	update := &indexcmd.UpdateBucket{Bucket: bucket.ID, Lock: &model.BucketLock{IsEnabled: true}}
+	_, err = b.cluster.Commit(ctx, indexcmd.Command{UpdateBucket: update})
+	b.exportBucket = nil
+	return err
 }

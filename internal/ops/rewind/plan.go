@@ -56,6 +56,8 @@ type attributeUpdate struct {
 // keyPlan returns one key to its former state.
 type keyPlan struct {
 	key string
+	// formerHistory and liveHistory are what the plan was made from.
+	formerHistory, liveHistory history
 	// action is empty if the key's current object is right already.
 	action Action
 	// newest is the newest live version or delete marker, and current the live object. Each is zero if there is none.
@@ -70,6 +72,8 @@ type keyPlan struct {
 	removed     []*indexquery.ListedObject
 	updates     []attributeUpdate
 	lockUpdates []indexcmd.UpdateObject
+	// copyLocks has the lock that a copy gets, for the contents that no live version has.
+	copyLocks map[contentID]model.ObjectLock
 	// isMadePrivate means that the bucket now refuses a former public ACL.
 	isMadePrivate bool
 }
@@ -78,14 +82,14 @@ type keyPlan struct {
 type planner struct {
 	// bucket is the live one.
 	bucket *model.Bucket
-	// A version above lastVersion, or an attribute change after startTime, was made after the run began.
-	lastVersion model.VersionID
-	startTime   int64
+	// clock is that of the run's start.
+	clock model.RetentionClock
 }
 
-// planKey returns nil if the key needs nothing. At least one history is not empty.
-func (p *planner) planKey(former, live history) *keyPlan {
-	plan := &keyPlan{key: getKey(former, live), former: former.getCurrent()}
+// planKey returns nil if the key needs nothing. At least one history is not empty. isChanged means that a client has
+// changed the key during a run, so that its former versions can only be exported.
+func (p *planner) planKey(former, live history, isChanged bool) *keyPlan {
+	plan := &keyPlan{key: getKey(former, live), formerHistory: former, liveHistory: live, former: former.getCurrent()}
 	current := live.getCurrent()
 	if len(live) > 0 {
 		plan.newest = live[0].Version
@@ -96,10 +100,18 @@ func (p *planner) planKey(former, live history) *keyPlan {
 	if plan.former != nil {
 		plan.attributes, plan.holder = plan.former.Details.Attributes, live.findContent(plan.former)
 	}
+	if isChanged {
+		plan.action = ActionSkip
+		plan.planRemovedVersions()
+		p.planLocks(plan, former, live)
+		plan.lockUpdates = nil
+		return plan
+	}
 	p.planCurrentObject(plan, current)
 	if plan.isWritten() && p.bucket.Versioning != model.VersioningEnabled {
 		plan.displaced = live.findObject(func(version *indexquery.ListedObject) bool { return version.IsNullVersion })
 	}
+	plan.planRemovedVersions()
 	p.planOtherVersions(plan, former, live)
 	p.planLocks(plan, former, live)
 	if plan.action == "" && len(plan.updates)+len(plan.lockUpdates)+len(plan.removed) == 0 {
@@ -121,9 +133,6 @@ func (p *planner) planCurrentObject(plan *keyPlan, current *indexquery.ListedObj
 	isMadePrivate := p.restrictACL(&plan.attributes, current, hasContent)
 	switch {
 	case current == nil && plan.former == nil, hasContent && hasTagsAndACL(current, plan.attributes):
-		return
-	case plan.newest > p.lastVersion || (current != nil && current.Details.AttributesChangedAt > p.startTime):
-		plan.action = ActionSkip
 		return
 	case hasContent:
 		plan.action, plan.updates = ActionRetag, []attributeUpdate{{current.Version, plan.attributes}}
@@ -149,28 +158,35 @@ func hasTagsAndACL(version *indexquery.ListedObject, attributes model.Attributes
 	return own.IsPublic == attributes.IsPublic && slices.Equal(own.Tags, attributes.Tags)
 }
 
-// planOtherVersions handles the former versions that do not become current. None can return to its old position.
+// planRemovedVersions finds the former versions that do not become current. None can return to its old position.
+func (p *keyPlan) planRemovedVersions() {
+	hasContent := map[contentID]bool{}
+	for index := range p.liveHistory {
+		if version := &p.liveHistory[index]; !version.IsDeleteMarker {
+			hasContent[getContentID(version)] = true
+		}
+	}
+	if p.former != nil && p.action != ActionSkip {
+		hasContent[getContentID(p.former)] = true
+	}
+	for index := len(p.formerHistory) - 1; index >= 0; index-- {
+		if version := &p.formerHistory[index]; !version.IsDeleteMarker && !hasContent[getContentID(version)] {
+			p.removed, hasContent[getContentID(version)] = append(p.removed, version), true
+		}
+	}
+}
+
+// planOtherVersions gives the live versions that do not stay current their former tags and ACL.
 func (p *planner) planOtherVersions(plan *keyPlan, former, live history) {
-	liveVersions, hasContent := map[model.VersionID]*indexquery.ListedObject{}, map[contentID]bool{}
+	liveVersions := map[model.VersionID]*indexquery.ListedObject{}
 	for index := range live {
 		if version := &live[index]; !version.IsDeleteMarker {
-			liveVersions[version.Version], hasContent[getContentID(version)] = version, true
+			liveVersions[version.Version] = version
 		}
 	}
-	if plan.former != nil && plan.action != ActionSkip {
-		hasContent[getContentID(plan.former)] = true
-	}
-	for index := len(former) - 1; index >= 0; index-- {
-		version := &former[index]
-		if version.IsDeleteMarker {
-			continue
-		}
-		if !hasContent[getContentID(version)] {
-			plan.removed, hasContent[getContentID(version)] = append(plan.removed, version), true
-		}
+	for _, version := range slices.Backward(former) {
 		same, attributes := liveVersions[version.Version], version.Details.Attributes
-		if same == nil || same.MD5 != version.MD5 || same == plan.displaced ||
-			same.Details.AttributesChangedAt > p.startTime ||
+		if version.IsDeleteMarker || same == nil || same.MD5 != version.MD5 || same == plan.displaced ||
 			(same.Version == plan.current && !plan.isWritten()) {
 			continue
 		}

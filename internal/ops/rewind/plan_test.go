@@ -12,7 +12,7 @@ import (
 )
 
 // parseHistory reads versions such as "7 5n=2", newest first. A number is the version's ID, and after "=" that of its
-// upload. The letters mean: marker, null version, public, tagged, other headers, and attributes changed in the run.
+// upload. The letters mean: marker, null version, public, tagged, other headers, and changed in the run.
 func parseHistory(text string) (parsed history) {
 	for word := range strings.FieldsSeq(text) {
 		version := indexquery.ListedObject{
@@ -29,9 +29,6 @@ func parseHistory(text string) (parsed history) {
 		}
 		if strings.Contains(word, "h") {
 			version.Details.Attributes.Headers = []model.Pair{{Name: "content-type"}}
-		}
-		if strings.Contains(word, "c") {
-			version.Details.AttributesChangedAt = 1
 		}
 		parsed = append(parsed, version)
 	}
@@ -79,8 +76,8 @@ func TestPlanOfAKey(t *testing.T) {
 		{off, "1nt", "1np", "retag update 1"},
 		{off, "1nt", "3n=1", "retag update 3"},
 		{off, "1n", "1ntc", "skip"},
-		{off, "1n", "101n", "skip export 1"},
-		{off, "", "101n", "skip"},
+		{off, "1n", "2nc", "skip export 1"},
+		{off, "", "2nc", "skip"},
 		{enabled, "1", "2m 1", "undelete from 1"},
 		{enabled, "1t", "2 1", "revert from 1 update 1"},
 		{enabled, "2m 1", "3 2m 1", "delete"},
@@ -90,14 +87,14 @@ func TestPlanOfAKey(t *testing.T) {
 		{enabled, "3 2 1", "4=3", "export 1 export 2"},
 		{enabled, "3=1 2 1", "2", "revert"},
 		{enabled, "2 1", "2 1p", "update 1"},
-		{enabled, "1", "101m 1", "skip"},
+		{enabled, "1", "2mc 1", "skip"},
 		{enabled, "", "3m 2", ""},
 		{suspended, "2 1n", "3m 2 1n", "undelete from 2 keep 1"},
 		{suspended, "2 1n", "3n 2", "revert from 2 keep 3 export 1"},
 	} {
-		p := planner{bucket: &model.Bucket{Versioning: test.versioning}, lastVersion: 100}
-		require.Equal(t, test.expected, formatPlan(p.planKey(parseHistory(test.former), parseHistory(test.live))),
-			"%+v", test)
+		p := planner{bucket: &model.Bucket{Versioning: test.versioning}}
+		plan := p.planKey(parseHistory(test.former), parseHistory(test.live), strings.Contains(test.live, "c"))
+		require.Equal(t, test.expected, formatPlan(plan), "%+v", test)
 	}
 }
 
@@ -121,7 +118,7 @@ func TestKeysOfBothIndexesAreVisitedOnce(t *testing.T) {
 
 func TestPlanOnlyAddsToALock(t *testing.T) {
 	const now = 100
-	p := planner{lastVersion: 9, startTime: now, bucket: &model.Bucket{
+	p := planner{clock: model.RetentionClock{Time: now}, bucket: &model.Bucket{
 		Versioning: model.VersioningEnabled, Lock: model.BucketLock{IsEnabled: true},
 	}}
 	buildRetention := func(mode model.RetentionMode, end int64) model.ObjectLock {
@@ -146,13 +143,22 @@ func TestPlanOnlyAddsToALock(t *testing.T) {
 	} {
 		former, live := parseHistory("1"), parseHistory("1")
 		former[0].Details.Lock, live[0].Details.Lock = test.former, test.live
-		require.Equal(t, test.expected, formatPlan(p.planKey(former, live)), "%+v", test)
+		require.Equal(t, test.expected, formatPlan(p.planKey(former, live, false)), "%+v", test)
 	}
 
 	// An undo has linked the bytes to version 3, and the locked versions were then destroyed.
 	former, live := parseHistory("2=1 1"), parseHistory("3=1")
 	former[0].Details.Lock, former[1].Details.Lock = short, long
-	plan := p.planKey(former, live)
+	plan := p.planKey(former, live, false)
 	require.Equal(t, "relock 3", formatPlan(plan))
 	require.Equal(t, long.Retention, *plan.lockUpdates[0].Retention)
+}
+
+func TestRetentionPastItsDateReturnsWhileTheUptimeKeepsItInForce(t *testing.T) {
+	p := planner{clock: model.RetentionClock{Time: 1e9, Uptime: 100}, bucket: &model.Bucket{
+		Versioning: model.VersioningEnabled, Lock: model.BucketLock{IsEnabled: true},
+	}}
+	former, live := parseHistory("1"), parseHistory("1")
+	former[0].Details.Lock.Retention = model.Retention{Mode: model.RetentionGovernance, RetainUntil: 1, EndUptime: 200}
+	require.Equal(t, "relock 1", formatPlan(p.planKey(former, live, false)))
 }

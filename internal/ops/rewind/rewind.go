@@ -3,12 +3,16 @@
 // It compares the two indexes key by key, and so needs no log and can be repeated after an interruption. The live index
 // never goes back: access keys, settings, the placement map and the mirrors are untouched. Nothing is destroyed either.
 // A version that a change would replace is first linked into the bucket's export bucket.
+//
+// The index records which keys anybody else changes from the start of a run, and refuses the run's commits for those.
 package rewind
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
@@ -18,6 +22,9 @@ import (
 
 // plansPerPage bounds the keys whose bytes are looked up together.
 const plansPerPage = 500
+
+// finishTimeout bounds the last commit of a run, which is also sent after an interruption.
+const finishTimeout = 10 * time.Second
 
 // Action is what a run does with a key or a version.
 type Action string
@@ -39,7 +46,8 @@ const (
 	ActionExport Action = "export"
 	// ActionPrivate accompanies another action if the bucket now refuses the former public ACL.
 	ActionPrivate Action = "private"
-	// ActionSkip leaves a key alone, because a client has changed it since the run began.
+	// ActionSkip leaves a key alone, because a client has changed it during this or an earlier run to the same time.
+	// With an empty key, it leaves a bucket deleted.
 	ActionSkip Action = "skip"
 	// ActionLost reports a former version whose bytes were collected. Its key stays as it is.
 	ActionLost Action = "lost"
@@ -66,19 +74,32 @@ type Cluster interface {
 	// FindMissingBlobs returns the blobs that no data node has shown. nodeErr, unless nil, names the nodes that did
 	// not answer.
 	FindMissingBlobs(ctx context.Context, blobs []model.BlobRef) (missing map[model.BlobID]struct{}, nodeErr, err error)
-	// CopyObject stores the content of source as a new version, with its entity tag, parts and FirstVersion.
+	// CopyObject stores the content of request.Source as a new version, with its entity tag, parts and FirstVersion.
 	// No quota refuses it.
-	CopyObject(ctx context.Context, source *model.Object, bucket *model.Bucket, attributes model.Attributes,
-		lock model.ObjectLock, condition indexcmd.Condition) error
+	CopyObject(ctx context.Context, request Copy) error
 	// OpenExportBucket returns the versioned bucket that takes what is displaced from the named one.
 	// Without mayCreate, it returns nil if there is none.
 	OpenExportBucket(ctx context.Context, name string, mayCreate bool) (*model.Bucket, error)
 }
 
+// Copy describes a new version with the content and the key of Source.
+type Copy struct {
+	Source     *model.Object
+	Bucket     *model.Bucket
+	Attributes model.Attributes
+	Lock       model.ObjectLock
+	Condition  indexcmd.Condition
+	Rewind     indexcmd.RewindID
+}
+
 // Options configure a run.
 type Options struct {
-	// Former is the index whose state returns.
-	Former indexread.Index
+	// UseFormer builds the index whose state returns, and passes it to use.
+	UseFormer func(use func(former indexread.Index) error) error
+	// Target is the time of that state.
+	Target time.Time
+	// ScanLaterBatches is archive.Source.ScanLaterBatches.
+	ScanLaterBatches func(visit func(*indexcmd.Batch) (continues bool)) error
 	// Bucket, unless empty, and Prefix select the keys.
 	Bucket, Prefix string
 	IsDryRun       bool
@@ -104,77 +125,135 @@ type Report struct {
 type rewinder struct {
 	Options
 	cluster Cluster
+	// formerIndex is nil until it has been built, and id is zero in a dry run.
+	formerIndex indexread.Index
+	id          indexcmd.RewindID
+	// recreatedIDs has the new ID of each bucket that the run has created, by its former one.
+	recreatedIDs map[model.BucketID]model.BucketID
+	// replacements and replacementsErr are nil until a version lacks its former blobs.
+	replacements    *replacementTable
+	replacementsErr error
 	// start has no bucket.
 	start planner
 
-	mutex  sync.Mutex
-	report Report
+	mutex sync.Mutex
+	// report is nil until the first change may have been made.
+	report *Report
 }
 
-// Run returns a report even with an error, once it may have changed something.
+// Run returns a report even with an error, once it may have changed something. A run that leaves work for a repetition
+// stays unfinished in the index, so that the repetition also spares what clients change in between.
 func Run(ctx context.Context, cluster Cluster, options Options) (*Report, error) {
-	r := &rewinder{Options: options, cluster: cluster}
-	r.report = Report{ActionCounts: map[Action]int64{}, RecreatedBuckets: []string{}}
-	if err := r.readStart(ctx); err != nil {
-		return nil, err
-	}
-	former, err := readConfiguration(ctx, r.Former, r.Bucket)
+	r := &rewinder{Options: options, cluster: cluster, recreatedIDs: map[model.BucketID]model.BucketID{}}
+	isResumed, err := r.beginRun(ctx)
 	if err != nil {
 		return nil, err
 	}
-	live, err := readConfiguration(ctx, cluster, r.Bucket)
+	if err = r.checkTargetSecond(ctx); err == nil {
+		err = r.UseFormer(func(former indexread.Index) error {
+			r.formerIndex = former
+			return r.rewindBuckets(ctx)
+		})
+	}
+	err = errors.Join(err, r.replacements.close())
+	isComplete := err == nil && r.report.ActionCounts[ActionFailed] == 0
+	if !r.IsDryRun && (isComplete || (r.report == nil && !isResumed)) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishTimeout)
+		defer cancel()
+		_, finishErr := cluster.Commit(ctx, indexcmd.Command{FinishRewind: &r.id})
+		err = errors.Join(err, finishErr)
+	}
+	return r.report, err
+}
+
+// beginRun precedes the construction of the former index, which can take hours.
+func (r *rewinder) beginRun(ctx context.Context) (isResumed bool, _ error) {
+	_, state, err := indexread.RunQuery(ctx, r.cluster, indexquery.Query{LastID: true})
 	if err != nil {
-		return nil, err
+		return false, err
+	} else if state.Format < model.Format6 {
+		return false, fmt.Errorf("the cluster has format %d, expected %d; finish the upgrade, or use the program of "+
+			"the earlier release while no client writes", state.Format, model.Format6)
+	}
+	clock, _, err := indexread.RunQuery(ctx, r.cluster, indexquery.Query{Clock: true})
+	if err != nil {
+		return false, err
+	}
+	if r.start.clock = clock.RetentionClock; r.IsDryRun {
+		return false, nil
+	}
+	begin := &indexcmd.BeginRewind{Target: r.Target.UnixMilli(), Bucket: r.Bucket, Prefix: r.Prefix}
+	result, err := r.cluster.Commit(ctx, indexcmd.Command{BeginRewind: begin})
+	if err != nil {
+		return false, err
+	}
+	r.id = result.Rewind.ID
+	return result.Rewind.IsResumed, nil
+}
+
+func (r *rewinder) rewindBuckets(ctx context.Context) error {
+	if err := r.checkCluster(ctx); err != nil {
+		return err
+	}
+	former, err := readConfiguration(ctx, r.formerIndex, r.Bucket)
+	if err != nil {
+		return err
+	}
+	live, err := readConfiguration(ctx, r.cluster, r.Bucket)
+	if err != nil {
+		return err
 	}
 	names := listKeys(former.buckets, live.buckets)
 	if r.Bucket != "" && len(names) == 0 {
-		return nil, fmt.Errorf("no bucket of a client is or was named %q", r.Bucket)
+		return fmt.Errorf("no bucket of a client is or was named %q", r.Bucket)
 	}
-	r.report.Differences = listDifferences(former, live)
+	r.report = &Report{
+		ActionCounts: map[Action]int64{}, RecreatedBuckets: []string{}, Differences: listDifferences(former, live),
+	}
 	for _, difference := range r.report.Differences {
 		r.OnDifference(difference)
 	}
 	for _, name := range names {
 		if err := r.rewindBucket(ctx, former.buckets[name], live.buckets[name]); err != nil {
-			return &r.report, fmt.Errorf("bucket %q: %w", name, err)
+			return fmt.Errorf("bucket %q: %w", name, err)
 		}
 	}
-	return &r.report, nil
+	return r.reportBrokenInventories(ctx)
 }
 
-func (r *rewinder) readStart(ctx context.Context) error {
-	_, formerState, err := indexread.RunQuery(ctx, r.Former, indexquery.Query{LastID: true})
+func (r *rewinder) checkCluster(ctx context.Context) error {
+	_, formerState, err := indexread.RunQuery(ctx, r.formerIndex, indexquery.Query{LastID: true})
 	if err != nil {
 		return err
 	}
-	last, state, err := indexread.RunQuery(ctx, r.cluster, indexquery.Query{LastID: true})
-	switch {
-	case err != nil:
-		return err
-	case formerState.Cluster != state.Cluster:
+	_, state, err := indexread.RunQuery(ctx, r.cluster, indexquery.Query{LastID: true})
+	if err == nil && formerState.Cluster != state.Cluster {
 		return fmt.Errorf("the backup is of cluster %016x, but this is cluster %016x", formerState.Cluster,
 			state.Cluster)
-	case state.Format < model.Format5:
-		return fmt.Errorf("the cluster has format %d, expected %d; finish the upgrade, or restore the backup with "+
-			"--accept-loss on empty metadata nodes", state.Format, model.Format5)
-	}
-	clock, _, err := indexread.RunQuery(ctx, r.cluster, indexquery.Query{Clock: true})
-	if err == nil {
-		r.start = planner{lastVersion: model.VersionID(last.LastID), startTime: clock.Clock.Time}
 	}
 	return err
+}
+
+// findChangedKeys reports for each key whether the index would refuse a commit. See indexquery.RewindChangesQuery.
+func (r *rewinder) findChangedKeys(ctx context.Context, bucket string, keys ...string) ([]bool, error) {
+	query := &indexquery.RewindChangesQuery{Target: r.Target.UnixMilli(), Bucket: bucket, Keys: keys}
+	result, _, err := indexread.RunQuery(ctx, r.cluster, indexquery.Query{RewindChanges: query})
+	return result.RewindChanges, err
 }
 
 // rewindBucket takes nil for the index that lacks the bucket.
 func (r *rewinder) rewindBucket(ctx context.Context, former, live *model.Bucket) (err error) {
 	if live == nil {
-		if live, err = r.recreateBucket(ctx, former); err != nil {
+		if live, err = r.recreateBucket(ctx, former); model.CodeOf(err) == model.CodePreconditionFailed {
+			r.reportEvent(Event{Action: ActionSkip, Bucket: former.Name})
+			return nil
+		} else if err != nil {
 			return err
 		}
 	}
 	b := &bucketRewinder{rewinder: r, planner: r.start}
 	b.bucket = live
-	nextFormer, closeFormer := openKeyReader(ctx, r.Former, former, r.Prefix)
+	nextFormer, closeFormer := openKeyReader(ctx, r.formerIndex, former, r.Prefix)
 	defer closeFormer()
 	nextLive, closeLive := openKeyReader(ctx, r.cluster, live, r.Prefix)
 	defer closeLive()
@@ -182,11 +261,11 @@ func (r *rewinder) rewindBucket(ctx context.Context, former, live *model.Bucket)
 	finishPage := func() error {
 		err := b.executePlans(ctx, plans)
 		plans = nil
-		r.OnProgress(&r.report)
+		r.OnProgress(r.report)
 		return err
 	}
 	err = mergeHistories(nextFormer, nextLive, func(former, live history) error {
-		if plan := b.planKey(former, live); plan != nil {
+		if plan := b.planKey(former, live, false); plan != nil {
 			plans = append(plans, plan)
 		}
 		if r.report.KeyCount++; len(plans) == plansPerPage || r.report.KeyCount%(100*plansPerPage) == 0 {
@@ -200,22 +279,37 @@ func (r *rewinder) rewindBucket(ctx context.Context, former, live *model.Bucket)
 	return finishPage()
 }
 
-// recreateBucket returns a bucket without an ID in a dry run.
+var errBucketDeleted = model.Errorf(model.CodePreconditionFailed, "a client has deleted the bucket")
+
+// recreateBucket returns a bucket without an ID in a dry run. It fails with model.CodePreconditionFailed if a client
+// has deleted the bucket during a run.
 func (r *rewinder) recreateBucket(ctx context.Context, former *model.Bucket) (*model.Bucket, error) {
 	created := *former
 	created.ID, created.VersionedAt = 0, 0
-	r.report.RecreatedBuckets = append(r.report.RecreatedBuckets, created.Name)
+	var err error
 	if r.IsDryRun {
-		return &created, nil
+		var isChanged []bool
+		if isChanged, err = r.findChangedKeys(ctx, created.Name, ""); err == nil && isChanged[0] {
+			err = errBucketDeleted
+		}
+	} else {
+		_, err = r.cluster.Commit(ctx, indexcmd.Command{CreateBucket: &created, Rewind: r.id})
 	}
-	if _, err := r.cluster.Commit(ctx, indexcmd.Command{CreateBucket: &created}); err != nil {
+	if err != nil {
 		return nil, err
+	}
+	if r.report.RecreatedBuckets = append(r.report.RecreatedBuckets, created.Name); r.IsDryRun {
+		return &created, nil
 	}
 	live, err := indexread.FindBucket(ctx, r.cluster, created.Name)
 	if err == nil && live == nil {
-		err = model.Errorf(model.CodeNoSuchBucket, "a client has deleted it again")
+		err = errBucketDeleted
 	}
-	return live, err
+	if err != nil {
+		return nil, err
+	}
+	r.recreatedIDs[former.ID] = live.ID
+	return live, r.redirectInventories(ctx)
 }
 
 func (r *rewinder) reportEvent(event Event) {

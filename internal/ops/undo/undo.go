@@ -47,6 +47,8 @@ type Options struct {
 	AssumesNoLostChanges bool
 	// IgnoresClock permits a Time at which the cluster time was wrong.
 	IgnoresClock bool
+	// RefusesListedTime applies indexread.CheckListedTime to Time.
+	RefusesListedTime bool
 	// OnKey receives each action once it is done, and OnProgress the counts after each page of keys.
 	OnKey      func(key string, action Action)
 	OnProgress func(*Report)
@@ -107,6 +109,11 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 	u := &undoer{Options: options, index: index, bucket: bucket}
 	if err := u.selectPrefix(ctx); err != nil {
 		return nil, err
+	}
+	if options.RefusesListedTime {
+		if err := indexread.CheckListedTime(ctx, index, bucket.ID, options.Prefix, options.Time); err != nil {
+			return nil, err
+		}
 	}
 	u.destructions = newDestructionReader(index, bucket, options.Prefix, u.prefix)
 	u.report.ActionCounts = map[Action]int64{ActionUndelete: 0, ActionRevert: 0, ActionHide: 0, ActionSkip: 0}
@@ -244,6 +251,9 @@ func (u *undoer) checkHiddenKeys(ctx context.Context, plans []*keyPlan) error {
 // recordAddedVersion takes a time in milliseconds since the Unix epoch.
 func (u *undoer) recordAddedVersion(modifiedAt int64) {
 	before := time.UnixMilli(modifiedAt - 1).UTC()
+	if indexread.IsWholeSecond(before) {
+		before = before.Add(time.Microsecond) // It selects the same millisecond, and is no listed time.
+	}
 	if u.report.ReversalTime.IsZero() || before.Before(u.report.ReversalTime) {
 		u.report.ReversalTime = before
 	}

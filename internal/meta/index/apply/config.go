@@ -66,6 +66,9 @@ func (t *Transaction) createBucket(bucket model.Bucket) error {
 	if err := t.checkBucketUnchanged(bucket.Name, t.batch.knownIndex); err != nil {
 		return err
 	}
+	if err := t.checkRewind(bucket.Name, ""); err != nil {
+		return err
+	}
 	if t.exceedsBucketLimit(&bucket) {
 		return model.Errorf(model.CodeTooManyBuckets, "the cluster has %d buckets, which is the limit", maxBucketCount)
 	}
@@ -283,6 +286,7 @@ func (t *Transaction) deleteBucket(id model.BucketID) error {
 	delete(t.BucketsByName, bucket.Name)
 	t.changedBuckets[bucket.Name] = struct{}{}
 	t.recordBucketChange(bucket.Name)
+	t.recordRewindChange(bucket.Name, "")
 	return nil
 }
 

@@ -122,6 +122,7 @@ func (t *Transaction) startGeneration() {
 	t.trimDeletionLog()
 	t.trimRecentChanges()
 	t.trimAttempts()
+	t.trimRewinds()
 }
 
 // trimDeletionLog drops a grace period's generations at a time, to keep range deletions few.

@@ -57,6 +57,8 @@ func (t *Transaction) changeVersion(m *mutation, prepare func() error) (result i
 		return result, err
 	}
 	t.UsedReserveBytes += reserveBytes
+	t.trackMutation(m)
+	t.recordRevival(m)
 	var version *model.Object
 	switch {
 	case m.added != nil:
@@ -88,6 +90,9 @@ func (t *Transaction) changeVersion(m *mutation, prepare func() error) (result i
 
 // checkMutation writes nothing.
 func (t *Transaction) checkMutation(m *mutation) error {
+	if err := t.checkRewind(m.key.bucket.Name, m.key.Key); err != nil {
+		return err
+	}
 	if err := t.checkWriteCondition(m.condition, m.key); err != nil {
 		return err
 	}

@@ -28,6 +28,7 @@ func (t *Transaction) applyRecoveryLogStep(step *indexcmd.RecoveryLogStep) error
 		chain.Pending = step.BeginCheckpoint
 	case step.CompleteCheckpoint != nil && step.CompleteCheckpoint.ID == chain.Pending:
 		chain.Complete, chain.Pending, chain.SegmentBytes = *step.CompleteCheckpoint, 0, 0
+		t.limitReleases(&chain)
 	case step.ReleaseGarbage != 0 && step.ReleaseGarbage == chain.Newest.Last.Index:
 		t.releaseRecoveryGarbage(&chain)
 	default:
@@ -114,6 +115,20 @@ func (t *Transaction) releaseRecoveryGarbage(chain *recoverylog.Chain) {
 	if !chain.HasGarbage && (count == 0 || chain.Releases[count-1].ErasedUntil < chain.Linked.ErasedUntil) {
 		chain.Releases = append(slices.Clone(chain.Releases[max(0, count+1-maxReleaseCount):]),
 			recoverylog.Release{ErasedUntil: chain.Linked.ErasedUntil, ReleasedAt: t.batch.time})
+		t.limitReleases(chain)
+	}
+}
+
+// limitReleases withdraws what the newest checkpoint contradicts. Its member may have erased less than that of an
+// earlier one, as after a restore from an old backup.
+func (t *Transaction) limitReleases(chain *recoverylog.Chain) {
+	if t.Format < model.Format6 {
+		return
+	}
+	isWithdrawn := func(release recoverylog.Release) bool { return release.ErasedUntil >= chain.Complete.ErasedUntil }
+	if index := slices.IndexFunc(chain.Releases, isWithdrawn); index >= 0 {
+		chain.Releases = slices.Clone(chain.Releases[:index+1])
+		chain.Releases[index].ErasedUntil = chain.Complete.ErasedUntil
 	}
 }
 

@@ -303,6 +303,10 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		err = t.addStripe(command.AddStripe)
 	case command.RecordInventory != nil && t.Format >= model.Format6:
 		t.recordInventory(command.RecordInventory)
+	case command.BeginRewind != nil && t.Format >= model.Format6:
+		return t.beginRewind(command.BeginRewind)
+	case command.FinishRewind != nil && t.Format >= model.Format6:
+		t.finishRewind(*command.FinishRewind)
 	case command.Maintenance != nil:
 		err = t.applyMaintenance(command.Maintenance)
 	case command.UpgradeFormat != 0:

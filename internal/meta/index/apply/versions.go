@@ -78,7 +78,9 @@ func (t *Transaction) linkVersion(command *indexcmd.LinkVersion) (result indexcm
 // recordOrigin completes the Origin of object, which becomes the newest version of key.
 func (t *Transaction) recordOrigin(key keyState, object *model.Object) {
 	if t.Format < model.Format4 || key.bucket.Versioning == model.VersioningOff {
-		object.Origin = model.VersionOrigin{}
+		if t.Format < model.Format6 || object.Origin.UndoTarget == 0 {
+			object.Origin = model.VersionOrigin{}
+		}
 		return
 	}
 	object.Origin.IsKnown, object.Origin.Predecessor = true, 0
@@ -171,8 +173,14 @@ func (t *Transaction) expireAttributes(command *indexcmd.ExpireAttributes) {
 	}
 }
 
+// recordSealedTagRelease precedes the release of blobs that may hold what was deleted earlier: a removed tag, or an
+// object that has been brought back.
 func (t *Transaction) recordSealedTagRelease(key keyState, row *rows.Version) {
-	if row.History.HasRemovedSealedTag() || t.Settings.HasUntrackedDescriptor(&row.Object) {
+	isRevived := t.Format >= model.Format6 && row.Origin.UndoTarget != 0 && !row.IsDeleteMarker
+	if isRevived {
+		t.Settings.RevivalChangedAt = t.batch.time
+	}
+	if isRevived || row.History.HasRemovedSealedTag() || t.Settings.HasUntrackedDescriptor(&row.Object) {
 		times, hash := map[uint8]int64{}, model.HashBucketName(key.bucket.Name)
 		maps.Copy(times, t.SealedTagReleaseTimes)
 		times[hash] = max(times[hash], t.LeaderTime, t.batch.time)

@@ -67,6 +67,11 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 		result.Clock, result.RetentionClock = &v.ClusterClock, v.GetRetentionClock()
 	case query.BucketLoss != 0:
 		result.BucketLossTime = v.ReadBucketLossTime(query.BucketLoss)
+	case query.RewindChanges != nil:
+		for _, key := range query.RewindChanges.Keys {
+			isChanged := v.HasRewindChange(query.RewindChanges.Target, query.RewindChanges.Bucket, key)
+			result.RewindChanges = append(result.RewindChanges, isChanged)
+		}
 	case query.LastID:
 		result.LastID = v.LastID
 	case len(query.RemovedDeletes) > 0:

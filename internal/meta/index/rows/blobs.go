@@ -51,8 +51,17 @@ func (s *State) ReadPurgeableRow(reader *Reader) *PendingDeletion {
 	if row == nil || s.IsFromBackup(row.Generation) {
 		return row
 	}
-	if row.Generation >= s.GetFloor() || s.Uptime-row.Uptime < s.Settings.GCGrace+s.GetGenerationInterval() {
+	if s.keepsDeletedBlobs() || row.Generation >= s.GetFloor() ||
+		s.Uptime-row.Uptime < s.Settings.GCGrace+s.GetGenerationInterval() {
 		return nil
 	}
 	return row
+}
+
+// keepsDeletedBlobs reports whether the operator has turned collection off, so that a restore can return deleted
+// objects. Their blobs stay in the index, because repair, rebalancing and retirement copy no others. An index that may
+// have lost changes purges nevertheless: the disks may have erased those blobs, which no partition could then confirm.
+func (s *State) keepsDeletedBlobs() bool {
+	return s.Format >= model.Format6 && !s.Settings.CollectionEnabled && !s.Settings.NeedsSalvage(s.Lineage) &&
+		s.Settings.PossibleLossAt == 0
 }

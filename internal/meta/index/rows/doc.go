@@ -52,6 +52,9 @@
 //   - `M` bucket loss (format 5). Key: bucket. Value: the same time for all keys of the bucket, or that of its last
 //     delete before versioning.
 //   - `A` destroyed versions (format 5). Key: log index. Value: the entry's changes.
+//   - `V` rewind change (format 6). Key: time to which a restore returns, 64-bit hash of a bucket's name and a key.
+//     Value: the byte 1, once a client has changed the key during such a restore. The header lists up to 64 restores,
+//     and each keeps its rows for a day after its last command.
 //   - `E` event destinations (format 6). Key: none. Value: CBOR list of `model.Destination`. The header has the
 //     `change.Queue` of each.
 //   - `a` events (format 6). Key: queue ID, sequence after the row's last event. Value: CBOR `rows.EventRow`: the

@@ -75,6 +75,8 @@ const (
 	TableBucketLoss Table = 'M'
 	// TableDestructionLog has the change.Change records, by log index.
 	TableDestructionLog Table = 'A'
+	// TableRewindChange has the keys that were changed during a Rewind, by its target.
+	TableRewindChange Table = 'V'
 
 	TableDestinations Table = 'E'
 	// TableEvent has the EventRows. See EncodeEventKey.

@@ -118,6 +118,8 @@ type Header struct {
 	DeletedDates   model.DeletedDates `cbor:"1454,keyasint,omitzero"`
 	MaxDeletedDate int64              `cbor:"1455,keyasint,omitempty"`
 	LargestStep    [2]int64           `cbor:"1456,keyasint,omitzero"`
+	// Rewinds needs model.Format6. It is replaced, never modified.
+	Rewinds []Rewind `cbor:"1400,keyasint,omitempty"`
 }
 
 // LimitByClusterTime returns timestamp, but from model.Format5 on at most the cluster time.
