@@ -7,13 +7,17 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net"
 	"os"
 	"os/user"
+	"regexp"
 	"strconv"
 	"strings"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
+	"photostore/internal/base/textfile"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
@@ -41,9 +45,42 @@ func (id *clusterID) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// addressList is a flag value of comma-separated HOST:PORT elements. A repeated flag adds to it.
+type addressList []string
+
+func (l *addressList) Decode(decoding *kong.DecodeContext) error {
+	var text string
+	if err := decoding.Scan.PopValueInto("addresses", &text); err != nil {
+		return err
+	}
+	addresses, err := parseAddresses(text)
+	*l = append(*l, addresses...)
+	return err
+}
+
+// parseAddresses refuses an element that can never answer, which would stay unnoticed while another one does.
+func parseAddresses(text string) (addresses []string, _ error) {
+	for element := range strings.SplitSeq(text, ",") {
+		address := textfile.TrimValue(element)
+		if address == "" {
+			continue
+		}
+		host, port, err := net.SplitHostPort(address)
+		number, portErr := strconv.ParseUint(port, 10, 16)
+		if err != nil || portErr != nil || number == 0 || !hostPattern.MatchString(host) {
+			return nil, fmt.Errorf("%q is not an address, expected HOST:PORT with commas between several", address)
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses, nil
+}
+
+// hostPattern matches a name, an IP address with an optional zone, and the empty name of this host.
+var hostPattern = regexp.MustCompile(`^[\w.:%-]*$`)
+
 // clusterFlags locate a cluster and authenticate to it.
 type clusterFlags struct {
-	Meta []string `required:"" env:"PHOTOSTORE_META" placeholder:"HOST:PORT" help:"Addresses of the metadata nodes, comma-separated."`
+	Meta addressList `required:"" env:"PHOTOSTORE_META" placeholder:"HOST:PORT" help:"Addresses of the metadata nodes, comma-separated."`
 	secretFlags
 }
 
@@ -106,8 +143,9 @@ type byteSize int64
 func (s *byteSize) UnmarshalText(text []byte) error {
 	size, err := humanize.ParseBytes(string(text))
 	isRoundedToZero := size == 0 && strings.ContainsAny(string(text), "123456789")
-	if err != nil || size > math.MaxInt64 || isRoundedToZero {
-		return fmt.Errorf("%q is not a size such as 512MiB or 2GB", text)
+	// ParseBytes drops every comma, but a decimal comma cannot be told from one between thousands.
+	if err != nil || size > math.MaxInt64 || isRoundedToZero || strings.Contains(string(text), ",") {
+		return fmt.Errorf("%q is not a size such as 512MiB or 1.5GB", text)
 	}
 	*s = byteSize(size)
 	return nil

@@ -3,11 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
-	"math"
 	"os"
 	"time"
-
-	"github.com/dustin/go-humanize"
 
 	"photostore/internal/cluster/indexcmd"
 )
@@ -72,8 +69,8 @@ type backgroundCapCommand struct {
 }
 
 func (c *backgroundCapCommand) Run(ctx context.Context) error {
-	rate, err := humanize.ParseBytes(c.Rate)
-	if err != nil || rate > math.MaxInt64 {
+	var rate byteSize
+	if rate.UnmarshalText([]byte(c.Rate)) != nil {
 		return fmt.Errorf("rate %q is not a number of bytes per second, such as 50MiB", c.Rate)
 	}
 	return c.updateSettings(ctx, &indexcmd.UpdateSettings{BackgroundBytesPerSecond: new(int64(rate))})
