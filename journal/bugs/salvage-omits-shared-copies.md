@@ -1,0 +1,12 @@
+# `finish-restore` omits the copies after the backup (open)
+
+**Found by** an independent test of shared copies.
+
+**How it showed.** Photos were uploaded, copied to other keys and deleted after the backup. After `restore --accept-loss`, the salvage reported nothing as unsalvaged, but had the bytes only under the deleted keys.
+
+**Cause.** Salvage reads the descriptors on the data disks, and a copy that shares its source's blobs writes none. Once a gateway has rewritten the copy, it has its own.
+
+**Not fixed.** Each copy would need a blob of its own for its descriptor. That costs every copy a write to N disks, and breaks the rule that versions share whole lists of blobs, on which their release, coding and `fsck` rely.
+The command and the manual now say that such copies must be repeated. An exact restore keeps them.
+
+**Test.** `TestKnownBugCopyAfterTheBackupIsNotSalvaged`, which is expected to fail.
