@@ -8,6 +8,8 @@ type GroupCounts struct {
 	Unreadable int `json:"unreadable"`
 	// UnderSpread groups have all fragments, in fewer failure domains than they should.
 	UnderSpread int `json:"under_spread"`
+	// DelayingRetirement groups keep their fragments on retiring nodes until their stripes have another code.
+	DelayingRetirement int `json:"delaying_retirement"`
 	// ToleratedNodes and ToleratesZoneAndHost say which further losses every stripe survives.
 	ToleratedNodes       int  `json:"tolerated_nodes"`
 	ToleratesZoneAndHost bool `json:"tolerates_zone_and_host"`

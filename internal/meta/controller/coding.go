@@ -108,6 +108,16 @@ func adviseOnCoding(status *statusapi.Status) (all []statusapi.Advice) {
 			Remedy: remedy,
 		})
 	}
+	if groups := status.Groups; groups != nil && groups.DelayingRetirement > 0 {
+		advice := statusapi.Advice{
+			Problem: "stripes whose erasure code needs the retiring data nodes",
+			Remedy:  "wait until they are rewritten into a code for the remaining nodes", DelaysMoves: true,
+		}
+		if status.Coding != nil && status.Coding.Obstacle != "" {
+			advice.Remedy = "remove what stops their rewrite: " + status.Coding.Obstacle
+		}
+		all = append(all, advice)
+	}
 	switch coding := status.Coding; {
 	case coding == nil:
 	case coding.IsRewriteOverdue:

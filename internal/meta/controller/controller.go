@@ -214,7 +214,8 @@ func (c *Controller) refreshSummary(now time.Time, view View) {
 	c.members = members
 	groupUsage := view.readGroupUsage()
 	if c.summary != nil && !c.isPlanStale && placementMap.HasReplicaCountsOf(c.summary.placementMap) &&
-		placementMap.GetGroupCount() == c.summary.placementMap.GetGroupCount() {
+		placementMap.GetGroupCount() == c.summary.placementMap.GetGroupCount() &&
+		!c.summary.groups.plan.HasOutdatedRetention(placementMap, groupUsage) {
 		c.setSummary(placementMap, c.summary.plan, c.summary.groups.plan, groupUsage)
 		return
 	}

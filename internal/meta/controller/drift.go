@@ -72,7 +72,8 @@ func (c *Controller) correctDrift(now time.Time, view View) {
 	}
 }
 
-// correctGroupDrift updates the sizes of the slots, and replaces their plan if a member is too far from its share.
+// correctGroupDrift updates the sizes of the slots, and replaces their plan if a member is too far from its share,
+// or if a retirement no longer waits for their stripes.
 func (c *Controller) correctGroupDrift(view View) {
 	s := c.summary
 	if s.groups.plan == nil {
@@ -80,7 +81,8 @@ func (c *Controller) correctGroupDrift(view View) {
 	}
 	usage := s.groups.usage
 	copy(usage, view.ReadGroupUsage())
-	if s.measureGroupBalance().Drift > 0 && !slices.ContainsFunc(planner.ListMembers(s.placementMap), isDown) {
+	hasDrift := s.measureGroupBalance().Drift > 0 && !slices.ContainsFunc(planner.ListMembers(s.placementMap), isDown)
+	if hasDrift || s.groups.plan.HasOutdatedRetention(s.placementMap, usage) {
 		c.setSummary(s.placementMap, s.plan, planner.ComputeSlotPlan(s.placementMap, usage), usage)
 	}
 }

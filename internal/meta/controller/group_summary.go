@@ -73,6 +73,9 @@ func (s *placementSummary) addGroups(plan *planner.SlotPlan, usage planner.Usage
 		if _, isVacated := slices.BinarySearch(s.groups.vacated, group.ID); !isVacated {
 			s.recordGroupRedundancy(group, redundancy)
 		}
+		if plan != nil && plan.DelaysRetirement(group.ID) {
+			s.groups.counts.DelayingRetirement++
+		}
 		// This many fragments are as far from a loss as that many replicas.
 		copyCount := max(0, redundancy.SpareCount+1)
 		for position, slot := range group.Slots {

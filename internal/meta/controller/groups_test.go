@@ -223,3 +223,29 @@ func TestRetirementThatCrowdsStripesOnHostsIsRefusedAndNotSafe(t *testing.T) {
 	_, err = f.controller.PreviewChange(f.view, &retirement)
 	require.NoError(t, err)
 }
+
+func TestRetiringZoneKeepsItsSlotsUntilTheStripesHaveAnotherCode(t *testing.T) {
+	f := newCodedFleet(t, 64, 21)
+	var retirement ring.Change
+	for number := 3; number <= 21; number += 3 {
+		retirement.Retire = append(retirement.Retire, f.getNodeID(number))
+	}
+	_, err := f.controller.PreviewChange(f.view, &retirement)
+	require.NoError(t, err)
+	f.applyChange(retirement)
+	f.runFor(5 * time.Minute)
+	status := f.getStatus()
+	require.Equal(t, statusapi.SafetySafe, status.Safety)
+	require.True(t, status.Groups.ToleratesZoneAndHost)
+	require.False(t, status.IsSettled)
+
+	// A retiring node that fails is still repaired.
+	f.stopNodes(3)
+	f.runFor(10 * time.Second)
+	f.runUntil(settleTimeout, func() bool { return f.getStatus().Safety == statusapi.SafetySafe })
+	require.True(t, f.getStatus().Groups.ToleratesZoneAndHost)
+
+	clear(f.view.ReadGroupUsage())
+	f.runUntil(settleTimeout, f.isSettled)
+	require.Equal(t, ring.NodeRetired, f.view.Map.GetNode(f.getNodeID(6)).State)
+}

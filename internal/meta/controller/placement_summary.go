@@ -262,6 +262,7 @@ func (s *placementSummary) listDrainedNodes(state ring.NodeState) []model.NodeID
 // isSettled reports whether every partition has exactly its planned owners, live and confirmed.
 func (s *placementSummary) isSettled() bool {
 	hasWork := len(s.pending) > 0 || s.runningVnodes > 0 || len(s.listDrainedNodes(ring.NodeRetiring)) > 0 ||
-		s.describeReplicaChange() != nil || (s.groups.counts != nil && s.groups.counts.Incomplete > 0)
+		s.describeReplicaChange() != nil ||
+		(s.groups.counts != nil && s.groups.counts.Incomplete+s.groups.counts.DelayingRetirement > 0)
 	return s.plan != nil && !hasWork && s.lowest.CopyCount == s.placementMap.GetReplicaCount()
 }

@@ -22,6 +22,8 @@ type codePlan struct {
 	*Plan
 	code     model.StripeCode
 	groupIDs []model.GroupID
+	// retainedIDs are the result of listRetainedNodes.
+	retainedIDs []model.NodeID
 	// unreachable are the tolerances of the replicas that the code would lack even if no node were dead.
 	unreachable []tolerance
 }
@@ -54,7 +56,9 @@ func ComputeSlotPlan(placementMap *ring.Map, usage Usage) *SlotPlan {
 			input.partitions = append(input.partitions, mergeSlots(group, model.PartitionID(number)))
 			input.slotRecords = append(input.slotRecords, group.Slots...)
 		}
-		p.Plan = computeLayout(input, newSlotTopology(placementMap, nodes, p.code))
+		p.retainedIDs = p.listRetainedNodes(placementMap, usage)
+		domains := newSlotTopology(placementMap, addNodes(placementMap, nodes, p.retainedIDs), p.code)
+		p.Plan = computeLayout(input, domains)
 		p.unreachable = listUnmetTolerances(placementMap, listActiveNodes(placementMap), p.code)
 		redundancy := p.topology.computeGroupRedundancy(p.code)
 		for number, id := range p.groupIDs {
@@ -64,6 +68,56 @@ func ComputeSlotPlan(placementMap *ring.Map, usage Usage) *SlotPlan {
 		}
 	}
 	return result
+}
+
+// listRetainedNodes returns the retiring nodes that keep their slots of the code, because its stripes would be less safe
+// than replicas without them. That lasts until the stripes have been rewritten into a code for the remaining nodes.
+func (p *codePlan) listRetainedNodes(placementMap *ring.Map, usage Usage) (ids []model.NodeID) {
+	members := ListMembers(placementMap)
+	for node := range placementMap.Nodes() {
+		if node.State == ring.NodeRetiring && !node.NeedsRepair() && !slices.Contains(members, node) {
+			ids = append(ids, node.ID)
+		}
+	}
+	hasStripes := func(slot model.Digest) bool { return slot.Count > 0 }
+	if len(ids) == 0 || len(members) == 0 || !slices.ContainsFunc(p.selectUsage(usage), hasStripes) {
+		return nil
+	}
+	unmet := listUnmetTolerances(placementMap, members, p.code)
+	if len(unmet) == 0 {
+		return nil
+	}
+	if choice, err := ChooseCode(placementMap); err != nil || slices.Contains(choice.AdequateCodes, p.code) {
+		return nil
+	}
+	with := newSlotTopology(placementMap, addNodes(placementMap, members, ids), p.code).computeGroupRedundancy(p.code)
+	without := newSlotTopology(placementMap, members, p.code).computeGroupRedundancy(p.code)
+	if findWeakenedTolerance(unmet, with, without) == nil {
+		return nil
+	}
+	return ids
+}
+
+// addNodes leaves nodes unchanged.
+func addNodes(placementMap *ring.Map, nodes []*ring.Node, ids []model.NodeID) []*ring.Node {
+	nodes = slices.Clip(nodes)
+	for _, id := range ids {
+		nodes = append(nodes, placementMap.GetNode(id))
+	}
+	return nodes
+}
+
+// HasOutdatedRetention reports whether a new plan would leave slots on other retiring nodes than this one, which may
+// be nil. The arguments are as for ComputeSlotPlan.
+func (p *SlotPlan) HasOutdatedRetention(placementMap *ring.Map, usage Usage) bool {
+	return p != nil && slices.ContainsFunc(p.codePlans, func(planned *codePlan) bool {
+		return !slices.Equal(planned.retainedIDs, planned.listRetainedNodes(placementMap, usage))
+	})
+}
+
+// DelaysRetirement reports whether the group keeps its retiring nodes until the stripes of its code are rewritten.
+func (p *SlotPlan) DelaysRetirement(group model.GroupID) bool {
+	return len(p.groups[group].codePlan.retainedIDs) > 0
 }
 
 func (p *codePlan) selectUsage(usage Usage) (selected Usage) {
