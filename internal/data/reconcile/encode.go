@@ -39,6 +39,8 @@ const (
 	busyClaimDivisor = 4
 	busyPauseFactor  = 6
 	maxBusyPause     = 5 * time.Second
+	// maxStripeIDDraws miss one of model.MaxSlotCount rotations with a probability below 0.4%.
+	maxStripeIDDraws = 64
 )
 
 // FragmentWrite is one call of wire.MethodPutFragment. PutFragments sets Ack or Err.
@@ -176,11 +178,9 @@ func (r *Reconciler) encodeClaim(ctx context.Context, claim *wire.StripeClaim, s
 	movedBytes := r.readMembers(ctx, stripes, pages)
 	var writes []*FragmentWrite
 	for _, next := range stripes {
-		var random [8]byte
-		binary.BigEndian.PutUint64(random[:], r.Random.Uint64())
-		id := model.NewStripeID(generation, claim.Group, random)
 		readErr := r.removeUnreadableMembers(next)
 		if err = cmp.Or(err, readErr); len(next.members) > 0 {
+			id := r.drawStripeID(generation, claim, next.members, pages)
 			err = cmp.Or(err, next.encodeFragments(id, claim.Code, pages))
 		}
 		writes = append(writes, next.writes...)
@@ -192,6 +192,32 @@ func (r *Reconciler) encodeClaim(ctx context.Context, claim *wire.StripeClaim, s
 	r.backfill.rateCap.ChargeBytes(start, movedBytes, r.settings.BackgroundBytesPerSecond)
 	committedCount, commitErr := r.commitStripes(ctx, stripes, epoch)
 	return committedCount, cmp.Or(err, commitErr)
+}
+
+// drawStripeID returns a random ID. It decides in which slots a stripe with few members lies, so if a node has several
+// slots of the group, the result is the one of maxStripeIDDraws that gives the stripe the most owners.
+func (r *Reconciler) drawStripeID(
+	generation model.Generation, claim *wire.StripeClaim, members []model.BlobRef, pages partitionPages,
+) (best model.BlobID) {
+	bestCount := -1
+	for draw := 0; draw < maxStripeIDDraws && bestCount < len(members)+int(claim.Code.ParityCount); draw++ {
+		var random [8]byte
+		binary.BigEndian.PutUint64(random[:], r.Random.Uint64())
+		draft := &model.Stripe{
+			ID: model.NewStripeID(generation, claim.Group, random), Code: claim.Code, Members: members,
+			ParityCRCs: make([]uint32, claim.Code.ParityCount),
+		}
+		owners := map[model.NodeID]bool{}
+		for fragment := range draft.Fragments() {
+			for _, owner := range pages[fragment.ID.Partition(1)].Record.Owners {
+				owners[owner.Node] = true
+			}
+		}
+		if len(owners) > bestCount {
+			best, bestCount = draft.ID, len(owners)
+		}
+	}
+	return best
 }
 
 // checkClaim returns the stripes whose members are all still queued as the leader saw them, and that view's generation.

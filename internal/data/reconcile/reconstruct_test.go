@@ -11,6 +11,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/stripecode"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
 )
 
@@ -159,5 +160,23 @@ func TestOnlyARewriteContinuesWithoutAnUnreadableMember(t *testing.T) {
 		require.NoError(t, next.encodeFragments(model.NewStripeID(f.state.Generation, 0, [8]byte{1}), code, pages))
 		require.Equal(t, f.stripe.Members[1:], next.stripe.Members)
 		require.Len(t, next.writes, 4)
+	}
+}
+
+func TestStripeWithOneMemberAvoidsSlotsOfTheSameNode(t *testing.T) {
+	f, fragments := newStripeFixture(t)
+	f.move(fragments[1].ID.Partition(1), 1)
+	f.move(fragments[2].ID.Partition(1), 1)
+	reconciler, stripe := f.getNode(6).reconciler, *f.stripe
+	pages, _, err := reconciler.readPartitions(t.Context(), listSlots(0, stripe.Code), false)
+	require.NoError(t, err)
+	stripe.Members = stripe.Members[:1]
+	for range 20 {
+		stripe.ID = reconciler.drawStripeID(1, &wire.StripeClaim{Code: stripe.Code}, stripe.Members, pages)
+		var owners []model.NodeID
+		for fragment := range stripe.Fragments() {
+			owners = append(owners, f.placementMap.LocateBlob(fragment.ID).Owners[0].Node)
+		}
+		require.ElementsMatch(t, []model.NodeID{1, 4, 5}, owners)
 	}
 }

@@ -23,6 +23,8 @@ type destinations struct {
 	isFallback bool
 	// hasUnreadableGroup means that some stripe may be undecodable, so that its intact members have a single copy.
 	hasUnreadableGroup bool
+	// takesSingleMembers means that the groups have too few owners for a stripe with more than one member.
+	takesSingleMembers bool
 }
 
 // The ranks of a group as a destination. Within each, one without a slow or retiring owner is better.
@@ -50,14 +52,55 @@ func findDestinations(placementMap *ring.Map) *destinations {
 		}
 	}
 	d.isFallback = bestRank < rankAsPlanned
+	if len(d.groups) == 0 && d.hasUnreadableGroup {
+		d.selectGroupsForSingleMembers()
+	}
 	return d
 }
 
-func (d *destinations) rankGroup(group ring.Group, redundancy ring.GroupRedundancy) int {
+// selectGroupsForSingleMembers serves a cluster that has lost most of its nodes. Any one fragment gives the only member
+// of a stripe, so such a stripe is as safe as N replicas on N nodes. Its padding has it replaced when nodes have joined.
+func (d *destinations) selectGroupsForSingleMembers() {
+	for _, group := range slices.Backward(slices.Collect(d.placementMap.Groups())) {
+		if (len(d.groups) == 0 || group.Code == d.code) && d.getWritability(group) != ring.Unwritable &&
+			countSingleMemberOwners(group) >= d.placementMap.GetTargetReplicaCount() {
+			d.groups, d.code, d.takesSingleMembers = append(d.groups, group.ID), group.Code, true
+		}
+	}
+}
+
+// countSingleMemberOwners returns the most nodes that a stripe with one member can have. Its parity and its member
+// lie in consecutive slots, from any on. Every slot must have an owner.
+func countSingleMemberOwners(group ring.Group) (maxCount int) {
+	for first := range group.Slots {
+		owners := map[model.NodeID]bool{}
+		for offset := range int(group.Code.ParityCount) + 1 {
+			owners[group.Slots[(first+offset)%len(group.Slots)].Owners[0].Node] = true
+		}
+		maxCount = max(maxCount, len(owners))
+	}
+	return maxCount
+}
+
+// newRewriteFormer returns the former of the stripes that the groups take.
+func (d *destinations) newRewriteFormer() stripeFormer {
+	former := stripeFormer{d.code, d.placementMap.GetTargetReplicaCount()}
+	if d.takesSingleMembers {
+		former.code.DataCount = 1
+	}
+	return former
+}
+
+func (d *destinations) getWritability(group ring.Group) ring.Writability {
 	writability := ring.Writable
 	for _, slot := range group.Slots {
 		writability = min(writability, d.placementMap.GetWritability(slot))
 	}
+	return writability
+}
+
+func (d *destinations) rankGroup(group ring.Group, redundancy ring.GroupRedundancy) int {
+	writability := d.getWritability(group)
 	if writability == ring.Unwritable {
 		return rankUnusable
 	}

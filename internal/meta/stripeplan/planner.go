@@ -234,7 +234,7 @@ func (p *Planner) planStripes(now time.Time, view *View) (*wire.FlushCodingRespo
 		outcome.Obstacle, p.ready = p.describeRestriction(view, hasRewrite), nil
 		if len(d.groups) > 0 {
 			pool = slices.DeleteFunc(pool, func(blob queuedBlob) bool { return !isRewrite(blob.QueuedBlob) })
-			p.ready = stripeFormer{d.code, d.placementMap.GetTargetReplicaCount()}.formStripes(pool)
+			p.ready = d.newRewriteFormer().formStripes(pool)
 		}
 		outcome.HasNoCode = d.choiceErr != nil && !hasRewrite && len(p.leases) == 0
 	case unreadableCount > 0:

@@ -284,3 +284,28 @@ func TestRewriteDoesNotWaitWhileAGroupIsUnreadable(t *testing.T) {
 	require.Equal(t, survivors, f.claimBlobs(1))
 	require.Empty(t, f.claimBlobs(2), "the transitions still wait for neighbours")
 }
+
+func TestSurvivorsGetAStripeEachOnTooFewNodesForAFullOne(t *testing.T) {
+	f := newFixture(t, 7, 1)
+	f.queueBlobs(4, 1<<20, indexquery.ReasonTransition)
+	f.runSteps()
+	f.queue = nil
+	var deaths ring.Change
+	for id := range model.NodeID(3) {
+		deaths.Health = append(deaths.Health,
+			ring.HealthChange{Node: id + 1, Incarnation: 1, Health: ring.Health{IsDown: true, IsDead: true}})
+	}
+	f.view.Map = ringtest.ApplyChange(t, f.view.Map, deaths)
+	plan, moves := planner.ComputeSlotPlan(f.view.Map, nil), []ring.Move{}
+	for group := range f.view.Map.Groups() {
+		for position, owner := range plan.GetOwners(group.ID) {
+			moves = append(moves, ringtest.NewMove(f.view.Map, group.Slots[position].ID, owner))
+		}
+	}
+	f.view.Map = ringtest.ApplyChange(t, f.view.Map, ring.Change{Moves: moves})
+	survivors := f.damageStripe(1 << 20)
+	f.runSteps()
+	for _, survivor := range survivors {
+		require.Equal(t, []model.BlobRef{survivor}, f.claimBlobs(4))
+	}
+}
