@@ -70,8 +70,8 @@ func ComputeSlotPlan(placementMap *ring.Map, usage Usage) *SlotPlan {
 	return result
 }
 
-// listRetainedNodes returns the retiring nodes that keep their slots of the code, because its stripes would be less safe
-// than replicas without them. That lasts until the stripes have been rewritten into a code for the remaining nodes.
+// listRetainedNodes returns the retiring nodes that keep their slots of the code, because its stripes would be less
+// safe than replicas without them. That lasts until they have been rewritten into a code for the remaining nodes.
 func (p *codePlan) listRetainedNodes(placementMap *ring.Map, usage Usage) (ids []model.NodeID) {
 	members := ListMembers(placementMap)
 	for node := range placementMap.Nodes() {

@@ -59,7 +59,7 @@ func findDestinations(placementMap *ring.Map) *destinations {
 }
 
 // selectGroupsForSingleMembers serves a cluster that has lost most of its nodes. Any one fragment gives the only member
-// of a stripe, so such a stripe is as safe as N replicas on N nodes. Its padding has it replaced when nodes have joined.
+// of a stripe, so such a stripe is as safe as N replicas on N nodes. It is replaced when nodes have joined.
 func (d *destinations) selectGroupsForSingleMembers() {
 	for _, group := range slices.Backward(slices.Collect(d.placementMap.Groups())) {
 		if (len(d.groups) == 0 || group.Code == d.code) && d.getWritability(group) != ring.Unwritable &&
