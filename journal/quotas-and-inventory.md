@@ -2,8 +2,8 @@
 
 ## What a quota counts
 
-The index already had exact counts of versions. A quota on those alone is void, because an unfinished multipart upload holds up to a terabyte for a week. Its parts are not enough either: the blobs of an interrupted part stay staged
-until the upload ends. Both now count, so a completion never grows the bucket and is never refused. The staged blobs of a large PUT do not count. They leave within the grace period,
+The index already had exact counts of versions. A quota on those alone is void, because an unfinished multipart upload holds up to a terabyte for a week. Its parts now count, so a completion never grows the bucket
+and is never refused. The staged blobs of a large PUT or [part](bugs/interrupted-part-is-not-collected.md) do not count. They leave within the grace period,
 and counting them would refuse an overwrite in a full bucket only if it exceeds 8 MiB.
 
 Counting the uploads of earlier formats at the upgrade would be one unbounded command. Each is counted when it is next written to.
@@ -50,7 +50,6 @@ S3 URL-encodes the keys, which already removes quotes, line ends, `=`, `+` and `
   `ReplicationStatus` and `IntelligentTieringAccessTier` are always empty.
 - Each file of a report has its log index in the metadata `x-amz-meta-log-index`. The keys in a CSV file are URL-encoded so that no key can break a row or start a formula in a spreadsheet.
 - A multipart upload from before release 0.5.0 counts from its next part or its completion.
-- A repeated part above 8 MiB needs room beside the part that it replaces.
 - A gateway usually knows of a full quota before the commit, and then refuses the request before it receives the body.
 - An inventory is read from a copy of the index, so unlike a listing it sends the metadata nodes no queries.
-- An unfinished multipart upload counts as one object, with its parts and what has arrived of the parts that are in progress or were interrupted.
+- An unfinished multipart upload counts as one object, with its complete parts.

@@ -331,8 +331,10 @@ type StageBlob struct {
 type PutPart struct {
 	Upload UploadRef  `cbor:"1,keyasint"`
 	Part   model.Part `cbor:"2,keyasint"`
-	// Placement belongs to the last blob of Part. The other blobs are staged under Upload.
+	// Placement belongs to the last blob of Part. The other blobs are staged under Staging, or else under Upload.
 	Placement *PlacementProof `cbor:"3,keyasint,omitempty"`
+	// Staging is an internal upload of the same key, which the command ends. It needs model.Format6.
+	Staging model.UploadID `cbor:"1457,keyasint,omitempty"`
 }
 
 // CompleteUpload links parts into a new version and ends the upload. The state machine takes the

@@ -113,9 +113,12 @@ func (s *Store) PutPart(ctx context.Context, request PartRequest) (*model.Part, 
 	var part model.Part
 	upload := transfer{
 		store: s, requester: request.Requester, bucket: request.Bucket, key: request.Key, payload: request.Payload,
-		uploadID: request.Upload, sealer: sealer{
-			common: seal.Descriptor{Upload: request.Upload, PartNumber: request.Number},
-		},
+		sealer: sealer{common: seal.Descriptor{Upload: request.Upload, PartNumber: request.Number}},
+	}
+	// An internal upload of its own lets the blobs of an interrupted part leave before the multipart upload ends.
+	isStagedApart, isPartSent := s.index.GetState().Format >= model.Format6, false
+	if !isStagedApart {
+		upload.uploadID = request.Upload
 	}
 	result, err := upload.storeAndCommit(ctx,
 		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
@@ -123,10 +126,18 @@ func (s *Store) PutPart(ctx context.Context, request PartRequest) (*model.Part, 
 				Number: request.Number, Size: hashes.Size, MD5: hashes.MD5, Checksum: hashes.Checksum,
 				Blobs: blobs, Seals: upload.sealer.seals,
 			}
-			return indexcmd.Command{
-				PutPart: &indexcmd.PutPart{Upload: upload.getUploadRef(), Part: part, Placement: placement},
+			command := &indexcmd.PutPart{Upload: upload.getUploadRef(), Part: part, Placement: placement}
+			if isPartSent = true; isStagedApart {
+				command.Upload.ID, command.Staging = request.Upload, upload.uploadID
 			}
+			return indexcmd.Command{PutPart: command}
 		})
+	if err != nil && isStagedApart && upload.uploadID != 0 {
+		// The answer to PutPart is about the multipart upload, and the earlier ones are about the internal one.
+		if stagingErr := upload.abandonInternalUpload(ctx, err); !isPartSent {
+			err = stagingErr
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

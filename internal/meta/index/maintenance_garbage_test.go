@@ -8,6 +8,7 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/indextest"
 )
 
 func (f *fixture) stageNewBlob(upload indexcmd.UploadRef) model.BlobRef {
@@ -23,21 +24,26 @@ func TestInterruptedPartIsReleasedAndItsUploadContinues(t *testing.T) {
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	upload := f.createUpload(bucket, model.Upload{Key: "video"})
-	f.requireCommit(f.buildPart(upload, 1))
-	partBlobs, footprint := f.listBlobs(), f.readFootprint(bucket)
-	staged := f.stageNewBlob(upload)
+	buildStagedPart := func(number int) indexcmd.Command {
+		staging := f.createUpload(bucket, model.Upload{Key: "video", IsInternal: true})
+		command, staged := f.buildPart(upload, number), f.stageNewBlob(staging)
+		part := &command.PutPart.Part
+		part.Blobs, part.Size = append([]model.BlobRef{staged}, part.Blobs...), part.Size+int64(staged.Size)
+		command.PutPart.Staging = staging.ID
+		return command
+	}
+	first := buildStagedPart(1)
+	f.requireCommit(first)
+	partBlobs, interrupted := f.listBlobs(), buildStagedPart(2)
+	require.Equal(t, first.PutPart.Part.Size, f.readFootprint(bucket).Bytes)
+
 	for range 6 {
 		f.advanceTime(testGrace/2, time.Second)
 		f.requireCommit(indexcmd.Command{StageBlob: &indexcmd.StageBlob{Upload: upload}})
 	}
-	require.Contains(t, f.listBlobs(), staged, "a slow part is not interrupted")
-
-	f.advanceTime(3*testGrace, time.Second)
 	require.Equal(t, partBlobs, f.listBlobs())
-	require.Equal(t, footprint, f.readFootprint(bucket))
-	late := f.buildPart(upload, 2)
-	late.PutPart.Part.Blobs = append([]model.BlobRef{staged}, late.PutPart.Part.Blobs...)
-	f.requireRejection(model.CodeUnavailable, late)
+	f.requireRejection(model.CodeUnavailable, interrupted)
+	require.NoError(t, indextest.Audit(f.Index))
 	f.requireCommit(f.buildComplete(upload))
 }
 

@@ -34,7 +34,9 @@ func (t *Transaction) applyMaintenance(command *indexcmd.Maintenance) error {
 			t.ConfigVersion++
 		}
 	case command.ExpireUpload != nil:
-		t.expireUpload(t.ReadUpload(*command.ExpireUpload))
+		if upload := t.ReadUpload(*command.ExpireUpload); upload != nil && t.IsUploadExpired(upload) {
+			t.discardUpload(upload)
+		}
 	case command.ExpireAttributes != nil && t.Format >= model.Format4:
 		t.expireAttributes(command.ExpireAttributes)
 	case command.TrimChanges != nil && t.Format >= model.Format5:

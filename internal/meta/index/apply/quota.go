@@ -6,8 +6,8 @@ import (
 	"photostore/internal/meta/index/rows"
 )
 
-// A quota bounds indexquery.Usage.GetFootprint. Like the blobs of a deleted object, those that a large PUT has staged
-// do not count, because they leave within the grace period.
+// A quota bounds indexquery.Usage.GetFootprint. Like the blobs of a deleted object, those that a large PUT or part has
+// staged do not count, because they leave within the grace period.
 
 func (t *Transaction) checkQuota(bucket *model.Bucket, growth model.Footprint) error {
 	if bucket.Quota == (model.Footprint{}) || t.batch.ignoresQuota {
@@ -57,7 +57,7 @@ func (t *Transaction) growUpload(upload *rows.Upload, growth model.Footprint) {
 func measurePartGrowth(command *indexcmd.PutPart, replaced *model.Part) int64 {
 	byteCount := command.Part.Size
 	for index, blob := range command.Part.Blobs {
-		if command.Placement == nil || index < len(command.Part.Blobs)-1 {
+		if command.Staging == 0 && (command.Placement == nil || index < len(command.Part.Blobs)-1) {
 			byteCount -= rows.MeasureStagedBlob(blob)
 		}
 	}

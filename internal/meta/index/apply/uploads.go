@@ -110,10 +110,8 @@ func (t *Transaction) putPart(command *indexcmd.PutPart) (result indexcmd.Comman
 	if err := upload.CheckCapacity(); err != nil {
 		return result, err
 	}
-	// expireUpload releases all staged blobs at once, so the first one shows it.
-	if t.Format >= model.Format6 && len(part.Blobs) > 1 &&
-		t.Get(rows.EncodeStagedKey(command.Upload.ID, part.Blobs[0].ID)) == nil {
-		return result, errPartIdle
+	if t.Format < model.Format6 {
+		command.Staging = 0
 	}
 	key := rows.EncodePartKey(command.Upload.ID, part.Number)
 	replaced := rows.DecodeRecord[model.Part](&t.Reader, t.Get(key))
@@ -121,12 +119,11 @@ func (t *Transaction) putPart(command *indexcmd.PutPart) (result indexcmd.Comman
 	if err != nil {
 		return result, err
 	}
-	if err := t.linkBlobs(command.Upload.ID, part.Blobs, part.Seals, part.Size, command.Placement); err != nil {
+	addedCount, err := t.linkPartBlobs(command)
+	if err != nil {
 		return result, err
 	}
-	if command.Placement != nil {
-		upload.BlobCount++
-	}
+	upload.BlobCount += addedCount
 	t.growUpload(upload, growth)
 	if replaced != nil {
 		t.scheduleBlobDeletion(replaced.Blobs...)
@@ -138,6 +135,23 @@ func (t *Transaction) putPart(command *indexcmd.PutPart) (result indexcmd.Comman
 		uploadScope{bucket: scope.bucket})
 	t.storeUpload(upload)
 	return indexcmd.CommandResult{ModifiedAt: part.ModifiedAt}, nil
+}
+
+// linkPartBlobs returns the number of blobs that the multipart upload gains.
+func (t *Transaction) linkPartBlobs(command *indexcmd.PutPart) (addedCount int, err error) {
+	part := &command.Part
+	if command.Staging == 0 {
+		if command.Placement != nil {
+			addedCount = 1
+		}
+		return addedCount, t.linkBlobs(command.Upload.ID, part.Blobs, part.Seals, part.Size, command.Placement)
+	}
+	content := model.Object{Blobs: part.Blobs, Seals: part.Seals, Size: part.Size}
+	err = t.linkUploadedBlobs(command.Upload.Target, command.Staging, &content, command.Placement)
+	if model.CodeOf(err) == model.CodeNoSuchUpload {
+		err = errPartIdle
+	}
+	return len(part.Blobs), err
 }
 
 func (t *Transaction) completeUpload(command *indexcmd.CompleteUpload) (result indexcmd.CommandResult, err error) {
@@ -252,31 +266,6 @@ func (t *Transaction) abortUpload(ref indexcmd.UploadRef) error {
 	return err
 }
 
-// expireUpload ends an expired upload, or else releases the blobs of its interrupted parts. upload may be nil.
-func (t *Transaction) expireUpload(upload *rows.Upload) {
-	switch {
-	case upload == nil:
-	case t.IsUploadExpired(upload):
-		t.discardUpload(upload)
-	case t.HasInterruptedParts(&t.Reader, upload):
-		blobCount, byteCount := t.releaseStagedBlobs(upload)
-		if upload.BlobCount -= blobCount; upload.Upload.IsCounted {
-			t.growUpload(upload, model.Footprint{Bytes: -byteCount})
-		}
-		t.setRecord(upload.EncodeKey(), upload) // This is no activity, so LastActive stays.
-	}
-}
-
-func (t *Transaction) releaseStagedBlobs(upload *rows.Upload) (blobCount int, byteCount int64) {
-	for key, value := range t.ScanPrefix(rows.TableStaged.EncodeNumber(uint64(upload.Upload.ID))) {
-		blob := t.DecodeBlob(key, value)
-		t.scheduleBlobDeletion(blob)
-		t.deleteRow(key)
-		blobCount, byteCount = blobCount+1, byteCount+rows.MeasureStagedBlob(blob)
-	}
-	return blobCount, byteCount
-}
-
 // discardUpload removes an upload that has become no object.
 func (t *Transaction) discardUpload(upload *rows.Upload) {
 	t.recordDiscardedPut(upload)
@@ -299,7 +288,10 @@ func (t *Transaction) removeUpload(upload *rows.Upload) {
 		t.scheduleBlobDeletion(rows.DecodeRecord[model.Part](&t.Reader, value).Blobs...)
 		t.deleteRow(key)
 	}
-	t.releaseStagedBlobs(upload)
+	for key, value := range t.ScanPrefix(rows.TableStaged.EncodeNumber(id)) {
+		t.scheduleBlobDeletion(t.DecodeBlob(key, value))
+		t.deleteRow(key)
+	}
 	t.growUpload(upload, model.Footprint{}.Subtract(upload.Upload.GetFootprint()))
 	t.deleteRow(upload.EncodeKey())
 	if upload.Upload.IsInternal {

@@ -126,8 +126,7 @@ func (p *Planner) planUploads(v *query.View, steps *[]*indexcmd.Maintenance) (is
 	}
 	first, last := rows.TableUnlistedUpload, rows.TableUpload
 	p.uploadCursor = scanStep(v, p.uploadCursor, first, last, func(_, value []byte) bool {
-		upload := rows.DecodeRecord[rows.Upload](&v.Reader, value)
-		if isExpired(upload) || v.HasInterruptedParts(&v.Reader, upload) {
+		if upload := rows.DecodeRecord[rows.Upload](&v.Reader, value); isExpired(upload) {
 			*steps = append(*steps, &indexcmd.Maintenance{ExpireUpload: new(upload.GetRef())})
 			uploadCount++
 			blobCount += upload.BlobCount

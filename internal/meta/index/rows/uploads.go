@@ -105,7 +105,8 @@ func (s *State) IsUploadExpired(upload *Upload) bool {
 // IsUploadAbandoned reports whether an upload has been idle too long, or has lost its bucket.
 func (s *State) IsUploadAbandoned(upload *Upload) bool {
 	bucket := s.BucketsByID[upload.Bucket]
-	idleTime := s.measureIdleTime(upload)
+	// LastActive trails the real time of the last command by up to one clock step.
+	idleTime := s.Uptime - upload.LastActive - s.GetClockStep()
 	switch {
 	case bucket == nil:
 		return true
@@ -115,22 +116,4 @@ func (s *State) IsUploadAbandoned(upload *Upload) bool {
 		return idleTime > CompletedUploadRetention
 	}
 	return idleTime > cmp.Or(s.Settings.UploadExpiry, model.DefaultUploadExpiry)
-}
-
-// HasInterruptedParts reports whether a multipart upload has staged blobs that no request will name. A gateway that
-// receives a part renews the upload in each generation. It is false before model.Format6, and in a closed cluster.
-func (s *State) HasInterruptedParts(reader *Reader, upload *Upload) bool {
-	if s.Format < model.Format6 || s.Settings.IsClosed || upload.BlobCount == 0 ||
-		s.measureIdleTime(upload) <= s.Settings.GCGrace {
-		return false
-	}
-	for range reader.ScanPrefix(TableStaged.EncodeNumber(uint64(upload.Upload.ID))) {
-		return true
-	}
-	return false
-}
-
-func (s *State) measureIdleTime(upload *Upload) time.Duration {
-	// LastActive trails the real time of the last command by up to one clock step.
-	return s.Uptime - upload.LastActive - s.GetClockStep()
 }
