@@ -79,7 +79,7 @@ func TestRestoreUntilRefusesTheListedTimeOfADestroyedVersion(t *testing.T) {
 	var writtenAt time.Time
 	for writtenAt.Nanosecond() == 0 {
 		content = c.bucket.PutRandomObject("photo", 100)
-		writtenAt = time.UnixMilli(c.resolveObject("photo").ModifiedAt)
+		writtenAt = time.UnixMilli(c.ResolveObject(c.bucket.Name, "photo").ModifiedAt)
 	}
 	listedTime := writtenAt.Truncate(time.Second)
 	time.Sleep(time.Until(listedTime.Add(1100 * time.Millisecond)))

@@ -113,3 +113,23 @@ func TestSalvageExportsAReencryptedUploadOnce(t *testing.T) {
 	salvaged.RequireObject("photo", content)
 	require.Len(t, listVersionKeys(t, salvaged), 1)
 }
+
+func TestVersionsOfTheBackupSurviveTheirLaterReencryption(t *testing.T) {
+	c := startCluster(t, 3)
+	expected := c.photos.PutRandomObjects("photo-", 3, 100)
+	expected["large"] = c.photos.PutRandomObject("large", model.MaxBlobSize+100)
+	var formerBlobs []model.BlobRef
+	for key := range expected {
+		formerBlobs = append(formerBlobs, c.ResolveObject(c.photos.Name, key).Blobs...)
+	}
+	responses, backup := c.describeVersions(c.photos), c.takeBackup()
+	c.rotateDataKey()
+	require.EqualValues(t, len(expected), c.runReencryption().Reencrypted.VersionCount)
+	c.WaitUntilCollected(formerBlobs)
+	c.runDrill(backup)
+
+	c.photos.RequireObjects(expected)
+	require.Equal(t, responses, c.describeVersions(c.photos))
+	require.NotContains(t, c.Run("bucket", "list"), "salvaged-photos")
+	c.WaitForCleanFsck("--deep")
+}

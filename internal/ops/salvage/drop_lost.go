@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,6 +26,8 @@ type DropOptions struct {
 	RequiresReversibility bool
 	// ReplaceBlobs stores the content of an existing version again.
 	ReplaceBlobs WriteFunc
+	// WorkDirectory is as in Options.
+	WorkDirectory string
 	// OnVersion receives each version before its removal, so an interrupted run omits none. Its error ends the run.
 	// OnProgress receives the number of checked versions. They are not called concurrently.
 	OnVersion  func(fsck.LostVersion) error
@@ -46,8 +49,8 @@ type DropReport struct {
 
 // DropLostObjects removes exactly the versions, and aborts the multipart uploads, that have a blob of
 // which no disk has a valid copy. Their partitions cannot be confirmed before that. It gives new replicas to the
-// versions whose bytes are only in stripes that the index lacks.
-func DropLostObjects(ctx context.Context, index *metaclient.Client, options DropOptions) (*DropReport, error) {
+// versions whose bytes are only in stripes that the index lacks, or in blobs that replaced theirs after the backup.
+func DropLostObjects(ctx context.Context, index *metaclient.Client, options DropOptions) (_ *DropReport, err error) {
 	result, state, err := index.Query(ctx, indexquery.Query{Settings: true})
 	if err != nil {
 		return nil, err
@@ -62,11 +65,21 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 		return nil, err
 	}
 	report, buckets, lostUploads := &DropReport{}, newBucketCache(index), map[model.UploadID]bool{}
+	replacements := &replacementSearch{index: index, options: options}
+	defer func() { err = errors.Join(err, replacements.close()) }()
 	err = fsck.WalkLosses(ctx, index, options.OnProgress, func(losses fsck.Losses) error {
 		if report.RewrittenCount += int64(len(losses.Displaced)); !options.IsDryRun {
 			if err := rewriteVersions(ctx, buckets, losses.Displaced, options.ReplaceBlobs); err != nil {
 				return err
 			}
+		}
+		if isRestoring {
+			lost, err := replacements.recoverVersions(ctx, losses.Versions)
+			if err != nil {
+				return err
+			}
+			report.RewrittenCount += int64(len(losses.Versions) - len(lost))
+			losses.Versions = lost
 		}
 		if len(losses.Versions)+len(losses.Uploads) == 0 {
 			return nil

@@ -32,6 +32,8 @@ type contentReader struct {
 	pieces  []*piece
 	current *buffer.Buffer
 	unread  []byte
+	// err is why a piece could not be read.
+	err error
 }
 
 func (r *contentReader) Read(target []byte) (count int, err error) {
@@ -45,9 +47,8 @@ func (r *contentReader) Read(target []byte) (count int, err error) {
 			r.pieces = r.pieces[1:]
 			continue
 		}
-		r.current, err = r.disks.readPiece(r.ctx, r.pieces[0])
-		if err != nil {
-			return 0, err
+		if r.current, r.err = r.disks.readPiece(r.ctx, r.pieces[0]); r.err != nil {
+			return 0, r.err
 		}
 		r.pieces, r.unread = r.pieces[1:], r.current.Bytes
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -61,7 +62,7 @@ func (c *recordTable) addRecord(added *record) error {
 			return err
 		}
 	}
-	key := append(fmt.Appendf(nil, "%q%q", added.Bucket, added.Key), added.Ref.ID[:]...)
+	key := append(encodeKeyPrefix(added.Bucket, added.Key), added.Ref.ID[:]...)
 	if added.Stripe != nil {
 		key = append(key, added.Stripe.Stripe.ID[:]...)
 	}
@@ -80,8 +81,26 @@ func (c *recordTable) hasLabel(id model.BlobID) (bool, error) {
 
 // visitKeys calls visit with the records of each bucket and key. A blob can be in several stripes beside its replicas.
 // It appears under the empty key once, and only if none of them has its label.
-func (c *recordTable) visitKeys(visit func([]record) error) (err error) {
-	iterator, err := c.database.NewIter(&pebble.IterOptions{UpperBound: []byte{labelMark}})
+func (c *recordTable) visitKeys(visit func([]record) error) error {
+	return c.visitRange(nil, []byte{labelMark}, visit)
+}
+
+// readKey returns the records of one bucket and key.
+func (c *recordTable) readKey(bucket, key string) (records []record, err error) {
+	lower := encodeKeyPrefix(bucket, key)
+	upper := slices.Clone(lower)
+	upper[len(upper)-1]++ // The prefix ends with a quotation mark.
+	err = c.visitRange(lower, upper, func(group []record) error {
+		records = group
+		return nil
+	})
+	return records, err
+}
+
+func encodeKeyPrefix(bucket, key string) []byte { return fmt.Appendf(nil, "%q%q", bucket, key) }
+
+func (c *recordTable) visitRange(lower, upper []byte, visit func([]record) error) (err error) {
+	iterator, err := c.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err
 	}

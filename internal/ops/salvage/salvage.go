@@ -100,26 +100,40 @@ type salvager struct {
 	progress          Progress
 }
 
-// Run finds the uploads that the index lacks, and exports them if options.WriteVersion is set.
-func Run(ctx context.Context, index *metaclient.Client, options Options) (report *Report, err error) {
+func newSalvager(index *metaclient.Client, options Options) *salvager {
 	s := &salvager{
 		Options: options, index: index, buckets: newBucketCache(index), reachableNodes: map[model.NodeID]*ring.Node{},
 		uncertainties: map[model.NodeID]wire.Uncertainty{},
 	}
 	s.transport = index.GetTransport()
+	return s
+}
+
+// findRecords scans the disks. The caller removes the table.
+func (s *salvager) findRecords(ctx context.Context) (*recordTable, error) {
 	if err := s.loadCluster(ctx); err != nil {
 		return nil, err
 	}
-	records, err := createRecordTable(options.WorkDirectory)
+	records, err := createRecordTable(s.WorkDirectory)
+	if err != nil {
+		return nil, err
+	}
+	s.checkListings(ctx)
+	if err := s.scanDisks(ctx, s.index, records); err != nil {
+		return nil, errors.Join(err, records.remove())
+	}
+	s.checkListings(ctx)
+	return records, nil
+}
+
+// Run finds the uploads that the index lacks, and exports them if options.WriteVersion is set.
+func Run(ctx context.Context, index *metaclient.Client, options Options) (report *Report, err error) {
+	s := newSalvager(index, options)
+	records, err := s.findRecords(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, records.remove()) }()
-	s.checkListings(ctx)
-	if err := s.scanDisks(ctx, index, records); err != nil {
-		return nil, err
-	}
-	s.checkListings(ctx)
 	workers, workerCtx := errgroup.WithContext(ctx)
 	workers.SetLimit(options.Concurrency)
 	visitErr := records.visitKeys(func(group []record) error {
@@ -195,7 +209,8 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 	// exportedIDs holds the uploads under each destination key that has been read.
 	exportedIDs := map[[2]string]map[string]bool{}
 	for _, found := range listLostUploads(pieces, s.report.Lineage) {
-		if found.wasRewritten(indexedVersions, s.backupGeneration) {
+		if found.wasRewritten(indexedVersions, s.backupGeneration) ||
+			found.wasRecovered(indexedVersions, s.backupGeneration) {
 			continue
 		}
 		destinationBucket, destinationKey := found.formatDestination(bucket, key)
