@@ -147,6 +147,8 @@ type Command struct {
 	// PolicyVersion is the model.SumPolicyVersions under which an S3 request was allowed. Its command fails with
 	// ErrPolicyChanged unless that is still current. It needs model.Format6.
 	PolicyVersion uint64 `cbor:"970,keyasint,omitempty"`
+	// SourceBucket is another bucket from which the request copies. PolicyVersion then includes that bucket's.
+	SourceBucket model.BucketID `cbor:"972,keyasint,omitempty"`
 
 	// Attempt may accompany the command of a signed S3 request. It is ignored before model.Format5.
 	Attempt *Attempt `cbor:"600,keyasint,omitempty"`
@@ -259,6 +261,9 @@ type SelfCopy struct {
 	Version model.VersionID `cbor:"1,keyasint,omitempty"`
 	// KeepsTags replaces the command's tags by those that Version has at commit.
 	KeepsTags bool `cbor:"2,keyasint,omitempty"`
+	// ChecksTags requires that Version has ExpectedTags, on which a policy depends. It needs model.Format6.
+	ChecksTags   bool         `cbor:"970,keyasint,omitempty"`
+	ExpectedTags []model.Pair `cbor:"971,keyasint,omitempty"`
 }
 
 // DeleteObject removes the given version. With model.LatestVersion it removes the object or adds

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
 )
 
 // AuthorizedRequester is a Requester whose commands take effect only while they are allowed.
@@ -13,6 +14,8 @@ type AuthorizedRequester struct {
 	AccessKey indexcmd.AccessKeyRef
 	// PolicyVersion is the model.SumPolicyVersions under which the request was allowed.
 	PolicyVersion uint64
+	// SourceBucket is indexcmd.Command.SourceBucket.
+	SourceBucket  model.BucketID
 	Authorization Authorization
 }
 
@@ -31,6 +34,7 @@ func attachAuthorization(requester Requester, commands []indexcmd.Command) {
 	}
 	for index := range commands {
 		commands[index].AccessKey, commands[index].PolicyVersion = authorized.AccessKey, authorized.PolicyVersion
+		commands[index].SourceBucket = authorized.SourceBucket
 	}
 }
 

@@ -109,7 +109,31 @@ func (r *request) Reauthorize(ctx context.Context) (policyVersion uint64, err er
 			return 0, r.newAccessDeniedError(r.bucketName, access.Action, decision)
 		}
 	}
-	return model.SumPolicyVersions(resolution.AccessKey, resolution.Bucket), nil
+	policyVersion = model.SumPolicyVersions(resolution.AccessKey, resolution.Bucket)
+	if r.source == nil {
+		return policyVersion, nil
+	}
+	sourceBucket, err := r.reauthorizeSource(ctx)
+	if err == nil && sourceBucket.ID != r.bucket.ID {
+		policyVersion += sourceBucket.PolicyVersion
+	}
+	return policyVersion, err
+}
+
+// reauthorizeSource returns the current settings of the bucket from which a copy reads.
+func (r *request) reauthorizeSource(ctx context.Context) (*model.Bucket, error) {
+	source := r.source
+	resolution, err := r.index.Resolve(ctx, r.getAccessKeyID(), source.bucket.Name, "", model.LatestVersion)
+	switch {
+	case err != nil:
+		return nil, err
+	case resolution.Bucket == nil || resolution.Bucket.ID != source.bucket.ID:
+		return nil, newNoSuchBucketError(source.bucket.Name)
+	case r.needsExistingTags(resolution.Bucket):
+		return nil, indexcmd.ErrPolicyChanged // The client's retry reads the tags.
+	}
+	err = r.handler.authorizeRead(r, resolution.Bucket, source.object.Key, source.version, source.object)
+	return resolution.Bucket, err
 }
 
 // describeAccess returns the access that the request's route names, as far as its header tells.

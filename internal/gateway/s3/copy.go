@@ -22,11 +22,17 @@ const maxRehashedSize = 16 << 20
 type copySource struct {
 	bucket *model.Bucket
 	object *model.Object
-	// isLatest means that the request named no version.
+	// version is the one that the request named, and isLatest means that it named none.
+	version  model.VersionID
 	isLatest bool
 }
 
 func (r *request) isCopy() bool { return r.Header[copySourceHeader] != nil }
+
+// isSelfCopy is false until the source is resolved.
+func (r *request) isSelfCopy() bool {
+	return r.source != nil && r.source.bucket.ID == r.bucket.ID && r.source.object.Key == r.key
+}
 
 // parseCopySource splits off the version first, and then decodes the path once. A plus sign is a space.
 func parseCopySource(codec *model.IDCodec, text string) (bucket, key string, version model.VersionID, err error) {
@@ -58,7 +64,10 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 	if err != nil {
 		return copySource{}, err
 	}
-	source := copySource{bucket: resolution.Bucket, object: resolution.Object, isLatest: version == model.LatestVersion}
+	source := copySource{
+		bucket: resolution.Bucket, object: resolution.Object,
+		version: version, isLatest: version == model.LatestVersion,
+	}
 	if source.bucket == nil {
 		return source, newNoSuchBucketError(bucketName)
 	}
@@ -70,6 +79,7 @@ func (h *Handler) resolveCopySource(r *request) (copySource, error) {
 	} else if err != nil {
 		return source, err
 	}
+	r.bindSource(&source)
 	for _, name := range []string{"-If-Modified-Since", "-If-Unmodified-Since"} {
 		text := getCondition(r.Header, copySourceHeader+name)
 		if _, isValid := parseDate(text); text != "" && !isValid {
@@ -145,7 +155,8 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 	if err != nil {
 		return err
 	}
-	isSelfCopy := source.bucket.ID == r.bucket.ID && source.object.Key == r.key
+	put.Requester = r.requester
+	isSelfCopy := r.isSelfCopy()
 	if isSelfCopy {
 		hasChange := replacesHeaders || replacesTags || algorithm != model.ChecksumNone || r.asksForEncryption() ||
 			r.getHeader(storageClassHeader) != "" || r.getHeader("X-Amz-Acl") != ""
@@ -188,6 +199,9 @@ func (h *Handler) prepareSelfCopy(r *request, put *objects.PutRequest, source co
 		return err
 	}
 	put.Source = indexcmd.SelfCopy{Version: source.object.Version, KeepsTags: !replacesTags}
+	if r.needsExistingTags(source.bucket) {
+		put.Source.ChecksTags, put.Source.ExpectedTags = true, source.object.Attributes.Tags
+	}
 	isCurrent := source.isLatest
 	if !isCurrent && source.object.IsNullVersion && r.bucket.Versioning != model.VersioningEnabled {
 		current, err := h.index.Resolve(r.Context(), r.getAccessKeyID(), r.bucketName, r.key, model.LatestVersion)
@@ -304,6 +318,7 @@ func (h *Handler) copyPart(r *request, part objects.PartRequest, algorithm model
 		return err
 	}
 	defer reader.Close()
+	part.Requester = r.requester
 	part.Payload = objects.Payload{Reader: reader, Size: selected.length, ChecksumAlgorithm: algorithm}
 	stored, err := h.objects.PutPart(r.Context(), part)
 	if err != nil {

@@ -304,6 +304,17 @@ func (r *request) bindAuthorization() {
 	r.requester = authorized
 }
 
+// bindSource extends bindAuthorization to the policy under which a copy reads source.
+func (r *request) bindSource(source *copySource) {
+	r.source = source
+	authorized, isAuthorized := r.requester.(metaclient.AuthorizedRequester)
+	if isAuthorized && source.bucket.ID != r.bucket.ID && r.handler.index.GetState().Format >= model.Format6 {
+		authorized.SourceBucket = source.bucket.ID
+		authorized.PolicyVersion += source.bucket.PolicyVersion
+		r.requester = authorized
+	}
+}
+
 // requireFormat6 refuses a feature that a gateway of release 0.5.0 would ignore.
 func (h *Handler) requireFormat6(feature string) error {
 	if h.index.GetState().Format < model.Format6 {

@@ -55,6 +55,8 @@ type request struct {
 	client policy.Client
 	// requiredAccesses has what a mutation has been allowed so far.
 	requiredAccesses []policy.Access
+	// source is what a copy has been allowed to read, or nil.
+	source *copySource
 	// isCharged means that the request has been counted in a share; see chargeRequest.
 	isCharged bool
 	// bucket is not nil once an operation runs, except in ListBuckets and CreateBucket.

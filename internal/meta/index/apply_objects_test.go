@@ -34,6 +34,9 @@ func TestSelfCopyTakesTheTagsThatItsSourceHasAtCommit(t *testing.T) {
 			f.requireCommit(indexcmd.Command{
 				UpdateObject: &indexcmd.UpdateObject{Target: target, SetTags: true, Tags: tags},
 			})
+			source.ChecksTags = true
+			require.Equal(t, model.CodeUnavailable, getCode(f.commit(buildCopy()).Error), "a policy has seen no tags")
+			source.ExpectedTags = tags
 			f.requireCommit(buildCopy())
 			require.Equal(t, tags, f.resolveObject("photos", "a", model.LatestVersion).Attributes.Tags)
 

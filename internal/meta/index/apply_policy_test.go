@@ -53,3 +53,16 @@ func TestUpdateThatTagsHaveAllowedFailsOnceTheyChange(t *testing.T) {
 	update.UpdateObject.ExpectedTags = tags
 	f.requireCommit(update)
 }
+
+func TestCopyFailsOnceThePolicyOfItsSourceChanges(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	target, source := f.createBucket(model.Bucket{Name: "public"}), f.createBucket(model.Bucket{Name: "private"})
+	f.requireCommit(buildPolicyUpdate(target))
+	put := f.buildPut(target, "copy")
+	put.SourceBucket, put.PolicyVersion = source, 1
+	f.requireCommit(buildPolicyUpdate(source))
+	f.requireRejection(model.CodeUnavailable, put)
+	put.PolicyVersion = 2
+	f.requireCommit(put)
+}

@@ -28,10 +28,11 @@ func (t *Transaction) checkAccess(command *indexcmd.Command) error {
 			return err
 		}
 	}
-	switch {
+	switch source := t.BucketsByID[command.SourceBucket]; {
 	case t.Format < model.Format6:
 		return nil
-	case command.PolicyVersion != model.SumPolicyVersions(accessKey, bucket):
+	case (command.SourceBucket != 0 && source == nil) ||
+		command.PolicyVersion != model.SumPolicyVersions(accessKey, bucket)+model.SumPolicyVersions(nil, source):
 		return indexcmd.ErrPolicyChanged
 	case command.DeleteBucket != nil:
 		return checkQuotaRemoval(accessKey, bucket)
@@ -82,10 +83,13 @@ func (t *Transaction) checkExpectedTags(update *indexcmd.UpdateObject) error {
 	}
 	row := t.findKeyVersion(key, update.Version)
 	if row != nil && !row.IsDeleteMarker && !slices.Equal(row.Attributes.Tags, update.ExpectedTags) {
-		return model.Errorf(model.CodeUnavailable, "the tags on which a policy depends changed during the request")
+		return errTagsChanged
 	}
 	return nil
 }
+
+var errTagsChanged = model.Errorf(model.CodeUnavailable,
+	"the tags on which a policy depends changed during the request")
 
 // changePolicy checks a command that replaces a document of bucket, and counts it if it changes the policy in effect.
 func (t *Transaction) changePolicy(bucket *model.Bucket, command *indexcmd.UpdateBucket) error {

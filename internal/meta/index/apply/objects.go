@@ -120,6 +120,9 @@ func (t *Transaction) applySelfCopy(key keyState, source indexcmd.SelfCopy, obje
 		return model.Errorf(model.CodePreconditionFailed,
 			"the source version of key %q was replaced or deleted during the copy", key.Key)
 	}
+	if t.Format >= model.Format6 && source.ChecksTags && !slices.Equal(row.Attributes.Tags, source.ExpectedTags) {
+		return errTagsChanged
+	}
 	if source.KeepsTags {
 		attributes := object.Attributes
 		attributes.Tags = row.Attributes.Tags
