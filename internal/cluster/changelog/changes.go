@@ -15,6 +15,8 @@ type ChangedKey struct {
 	BatchTime int64
 	// ChangesACL means that the command sets the ACL of an existing version.
 	ChangesACL bool
+	// MayHideVersion means that the command sets the tags or the ACL of a version, or destroys one by its ID.
+	MayHideVersion bool
 }
 
 // ListChangedKeys returns the keys whose versions entries may have changed, in log order. A key can occur
@@ -37,7 +39,8 @@ func ListChangedKeys(entries []model.LogEntry) (keys []ChangedKey) {
 			if key, hasKey := command.GetObjectKey(); hasKey {
 				isPlainDelete := command.DeleteObject != nil && command.DeleteObject.Version == model.LatestVersion
 				changesACL := command.UpdateObject != nil && command.UpdateObject.IsPublic != nil
-				keys = append(keys, ChangedKey{key, isPlainDelete, batch.Time, changesACL})
+				mayHideVersion := command.UpdateObject != nil || (command.DeleteObject != nil && !isPlainDelete)
+				keys = append(keys, ChangedKey{key, isPlainDelete, batch.Time, changesACL, mayHideVersion})
 			} else if command.Maintenance != nil && command.Maintenance.ExpireVersion != nil {
 				keys = append(keys,
 					ChangedKey{ObjectKey: command.Maintenance.ExpireVersion.Target, BatchTime: batch.Time})

@@ -53,6 +53,7 @@ type checker struct {
 	equalObjects                       *pebble.DB
 	readSourcePolicy, readTargetPolicy func() (remotepolicy.Policy, error)
 	mutex                              sync.Mutex
+	maySourceHaveLocks                 func() bool
 	report                             Report
 	// hasDistinctEntries means that the two listings give some key different times or ETags.
 	hasDistinctEntries bool
@@ -72,6 +73,7 @@ func Check(ctx context.Context, options Options) (_ Report, err error) {
 	group.SetLimit(options.Concurrency + 1)
 	c.readSourcePolicy = sync.OnceValues(func() (remotepolicy.Policy, error) { return c.Source.readPolicy(groupCtx) })
 	c.readTargetPolicy = sync.OnceValues(func() (remotepolicy.Policy, error) { return c.Target.readPolicy(groupCtx) })
+	c.maySourceHaveLocks = sync.OnceValue(func() bool { return c.Source.mayHaveLocks(groupCtx) })
 	listings := [2]*listing{c.Source.openListing(c.Source.prefix), c.Target.openListing(c.Target.prefix)}
 	group.Go(func() error {
 		for key := range c.UnlistedKeys {
@@ -123,6 +125,9 @@ func (c *checker) checkKey(ctx context.Context, source, target *entry) (err erro
 		}
 		if reason == "" && err == nil {
 			reason, err = c.comparePolicies(ctx, source.key)
+		}
+		if reason == "" && err == nil {
+			reason, err = c.compareLocks(ctx, source.key)
 		}
 		if errors.Is(err, errChanged) {
 			reason = err.Error()

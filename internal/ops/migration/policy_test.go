@@ -15,7 +15,7 @@ const unconditionalDenyPolicy = `{"Statement": {"Effect": "Deny"}}`
 // openMockRemote lists only the empty object "photo", and serves every key. It requires a signature only with
 // unconditionalDenyPolicy.
 func openMockRemote(t *testing.T, serverName, grants, policy string) *Remote {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return openHandlerRemote(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Server", serverName)
 		switch query := request.URL.Query(); {
 		case query.Has("list-type"):
@@ -30,6 +30,10 @@ func openMockRemote(t *testing.T, serverName, grants, policy string) *Remote {
 			writer.WriteHeader(http.StatusForbidden)
 		}
 	}))
+}
+
+func openHandlerRemote(t *testing.T, handler http.Handler) *Remote {
+	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	remote, err := OpenRemote(t.Context(), RcloneConfig{"mock": {
 		"type": "s3", "endpoint": server.URL, "access_key_id": "a", "secret_access_key": "b",

@@ -9,7 +9,9 @@ import (
 	"maps"
 	"net/http"
 	"net/textproto"
+	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -79,6 +81,8 @@ func (d *destination) headObject(ctx context.Context, target location) (http.Hea
 			return nil, readErr
 		}
 		return nil, fmt.Errorf("GetObject found an object for which HeadObject returned %d", status)
+	} else if status == http.StatusForbidden {
+		return d.readListedHeader(ctx, target, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -99,8 +103,37 @@ func (d *destination) checkAbsence(ctx context.Context, target location) (isAbse
 		return true, nil
 	case code == "InvalidRange", code == "InvalidObjectState": // The object is empty or archived.
 		return false, nil
+	case code == model.CodeAccessDenied:
+		_, err = d.readListedHeader(ctx, target, err)
 	}
 	return false, err
+}
+
+// listedOnlyHeader marks a result of readListedHeader, which lacks the content headers and the metadata.
+const listedOnlyHeader = "Listed-Only"
+
+// readListedHeader replaces a read that has failed with refusal, as under a policy that takes down objects by
+// a tag. It returns refusal unless the listing has the key.
+func (d *destination) readListedHeader(ctx context.Context, target location, refusal error) (http.Header, error) {
+	output, err := d.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{
+		Bucket: &target.bucket, Prefix: &target.key, MaxKeys: new(int32(1)), EncodingType: types.EncodingTypeUrl,
+	})
+	if err != nil || len(output.Contents) == 0 || !isListedKey(output.Contents[0].Key, output.EncodingType, target) {
+		return nil, refusal
+	}
+	listed, header := output.Contents[0], http.Header{listedOnlyHeader: {"true"}}
+	header.Set("ETag", aws.ToString(listed.ETag))
+	header.Set("Content-Length", strconv.FormatInt(aws.ToInt64(listed.Size), 10))
+	header.Set("Last-Modified", aws.ToTime(listed.LastModified).UTC().Format(http.TimeFormat))
+	return header, nil
+}
+
+func isListedKey(listed *string, encoding types.EncodingType, target location) bool {
+	key := aws.ToString(listed)
+	if encoding == types.EncodingTypeUrl {
+		key, _ = url.QueryUnescape(key) // A malformed key becomes empty.
+	}
+	return key == target.key
 }
 
 // compareObject compares the bodies only by their ETags, and not at all if object needsSplit.
@@ -114,7 +147,7 @@ func (d *destination) compareObject(
 	copied.modifiedAt, _ = http.ParseTime(header.Get("Last-Modified"))
 	copied.hasExpiry = header.Get("X-Amz-Expiration") != ""
 	if strings.Trim(header.Get("ETag"), `"`) != object.FormatETag() && !d.needsSplit(object) ||
-		!maps.Equal(normalizeHeader(header), normalizeHeader(buildHeader(object))) {
+		header[listedOnlyHeader] == nil && !maps.Equal(normalizeHeader(header), normalizeHeader(buildHeader(object))) {
 		return difference{inContent: true}, copied, nil
 	}
 	if found.inTags, err = d.compareTags(ctx, target, object); err != nil {
@@ -140,9 +173,17 @@ func (d *destination) compareTags(
 }
 
 func (d *destination) readACL(ctx context.Context, target location) (isPublic, hasACLs bool, err error) {
+	return d.readVersionACL(ctx, target, nil)
+}
+
+// readVersionACL takes nil for the current version.
+func (d *destination) readVersionACL(
+	ctx context.Context, target location, version *string,
+) (isPublic, hasACLs bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	acl, err := d.client.GetObjectAcl(ctx, &s3.GetObjectAclInput{Bucket: &target.bucket, Key: &target.key})
+	acl, err := d.client.GetObjectAcl(ctx,
+		&s3.GetObjectAclInput{Bucket: &target.bucket, Key: &target.key, VersionId: version})
 	if getStatus(err) == http.StatusNotImplemented {
 		return false, false, nil
 	}

@@ -72,7 +72,7 @@ func TestChangeWithAnEqualETagDoesNotReadTheCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
-		content, downloadCount := strings.Repeat("x", maxUncomparedSize+1), 0
+		content, downloadCount := strings.Repeat("x", mockPhotoSize+1), 0
 		s.changeAndWait("photo", content)
 		s.runLocked(func() {
 			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {

@@ -65,7 +65,7 @@ func TestHiddenPublicACLIsRemoved(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s, m, stop := startMockMirror(t, 0)
 				defer stop()
-				s.changeAndWait("photo", strings.Repeat("x", maxUncomparedSize+1))
+				s.changeAndWait("photo", strings.Repeat("x", mockPhotoSize+1))
 				storedACL := "public-read"
 				s.runLocked(func() {
 					s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {

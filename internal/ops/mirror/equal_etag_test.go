@@ -14,10 +14,10 @@ import (
 	"photostore/internal/cluster/indexquery"
 )
 
-// buildMD5Collision returns two contents above maxUncomparedSize that start with a published collision.
+// buildMD5Collision returns two contents above mockPhotoSize that start with a published collision.
 func buildMD5Collision(t *testing.T) (first, second string) {
 	first = "TEXTCOLLBYfGiJUETHQ4hAcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak" +
-		"\x80" + strings.Repeat("\x00", 47) + "\x40\x02" + strings.Repeat("\x00", 6+maxUncomparedSize)
+		"\x80" + strings.Repeat("\x00", 47) + "\x40\x02" + strings.Repeat("\x00", 6+mockPhotoSize)
 	second = strings.Replace(first, "4hAc", "4hEc", 1)
 	require.Equal(t, md5.Sum([]byte(first)), md5.Sum([]byte(second)))
 	return first, second
@@ -86,7 +86,7 @@ func TestBodyIsTransferredOnlyAfterAPossibleOverwrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, m, stop := startMockMirror(t, 0)
 		defer stop()
-		content := strings.Repeat("x", maxUncomparedSize+1)
+		content := strings.Repeat("x", mockPhotoSize+1)
 		s.changeAndWait("old", content)
 		time.Sleep(2 * maxClockSkew)
 		s.changeAndWait("recent", content)

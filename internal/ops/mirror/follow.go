@@ -232,6 +232,7 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, getRequestT
 			}
 			added.OverwrittenAfter = min(added.OverwrittenAfter, changed.BatchTime)
 			added.ChangesACL = added.ChangesACL || changed.ChangesACL
+			added.MayHideVersion = added.MayHideVersion || changed.MayHideVersion
 			mayHaveReturned[name] = mayHaveReturned[name] || !changed.IsPlainDelete
 		}
 		for _, added := range tasks {

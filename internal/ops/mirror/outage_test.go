@@ -36,6 +36,9 @@ import (
 // logReadDuration keeps the number of synced writes in a simulated day low.
 const logReadDuration = 5 * time.Minute
 
+// mockPhotoSize is the size of an ordinary photo.
+const mockPhotoSize = 256 << 10
+
 var mockSourceBucket = &model.Bucket{ID: 1, Name: "photos"}
 
 // mockSites is a source and a destination in memory.

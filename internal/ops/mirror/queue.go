@@ -101,6 +101,8 @@ type task struct {
 	CountsInLag bool `cbor:"620,keyasint,omitempty"`
 	// IsPlainDelete means that the task is only for commands that cannot have given the key an object.
 	IsPlainDelete bool `cbor:"1600,keyasint,omitempty"`
+	// MayHideVersion is changelog.ChangedKey.MayHideVersion of any of those commands.
+	MayHideVersion bool `cbor:"1601,keyasint,omitempty"`
 }
 
 // storedTask is a task that the queue has handed out.

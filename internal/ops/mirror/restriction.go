@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
@@ -30,6 +31,64 @@ func (s *keySync) restrictStaleCopy(ctx context.Context) error {
 		}
 	}
 	s.isStaleCopyPrivate = err == nil || getErrorCode(err) == string(model.CodeNoSuchKey)
+	return err
+}
+
+// restrictNoncurrentCopies makes the key's noncurrent versions at the destination private. The mirror cannot tell which
+// of them copies the version that the source has hidden, and a former download has revealed their IDs.
+func (s *keySync) restrictNoncurrentCopies(ctx context.Context) error {
+	stored, _ := s.queue.getState()
+	if stored.HoldReason != "" || s.SkipsACLs {
+		return nil
+	}
+	ctx, target := s.guardWrites(ctx, s.name.Bucket, stored), s.getTarget()
+	versions, err := s.destination.listNoncurrentVersions(ctx, target)
+	if isRefusal(err) && !isOverload(err) {
+		return nil // The store has no versions, or the access key has no right to them.
+	}
+	for index := 0; index < len(versions) && err == nil; index++ {
+		err = s.destination.restrictVersion(ctx, target, versions[index])
+	}
+	return err
+}
+
+func (d *destination) listNoncurrentVersions(ctx context.Context, target location) (versions []*string, _ error) {
+	const pageSize = 20 // The prefix also selects longer keys, which follow.
+	input := &s3.ListObjectVersionsInput{
+		Bucket: &target.bucket, Prefix: &target.key, MaxKeys: new(int32(pageSize)), EncodingType: types.EncodingTypeUrl,
+	}
+	for {
+		pageCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+		page, err := d.client.ListObjectVersions(pageCtx, input)
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+		for _, version := range page.Versions {
+			if !aws.ToBool(version.IsLatest) && isListedKey(version.Key, page.EncodingType, target) {
+				versions = append(versions, version.VersionId)
+			}
+		}
+		if !aws.ToBool(page.IsTruncated) || !isListedKey(page.NextKeyMarker, page.EncodingType, target) ||
+			aws.ToString(page.NextVersionIdMarker) == aws.ToString(input.VersionIdMarker) {
+			return versions, nil
+		}
+		input.KeyMarker, input.VersionIdMarker = &target.key, page.NextVersionIdMarker
+	}
+}
+
+func (d *destination) restrictVersion(ctx context.Context, target location, version *string) error {
+	isPublic, _, err := d.readVersionACL(ctx, target, version)
+	if isPublic {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		_, err = d.client.PutObjectAcl(ctx, &s3.PutObjectAclInput{
+			Bucket: &target.bucket, Key: &target.key, VersionId: version, ACL: types.ObjectCannedACLPrivate,
+		})
+	}
+	if getErrorCode(err) == string(model.CodeNoSuchVersion) {
+		return nil // It has expired meanwhile.
+	}
 	return err
 }
 

@@ -23,9 +23,6 @@ const (
 	// The delay in laneRetries grows by retryDelayStep with each failure.
 	retryDelayStep    = 2 * time.Second
 	maxLaneRetryDelay = 10 * time.Minute
-	// maxUncomparedSize is the largest changed object that is sent without a comparison. A larger one
-	// is worth a round trip if only its tags or its ACL can have changed.
-	maxUncomparedSize = 256 << 10
 )
 
 // recheckDelays follow a write without a definite answer. A store refuses its signature after 15 minutes.
@@ -73,6 +70,8 @@ type keySync struct {
 	reliesOnETag bool
 	// changesACL is task.ChangesACL of any task.
 	changesACL bool
+	// mayHideVersion is task.MayHideVersion of any task. A delete in a source bucket without versioning sets it too.
+	mayHideVersion bool
 	// mayKeepHiddenACL means that the last attempt has skipped resetACL, or ignored a refusal in it.
 	mayKeepHiddenACL bool
 	// existsAtSource is the result of the last attempt's lookup.
@@ -113,6 +112,7 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 			s.mayBeEqual = s.mayBeEqual || (loaded.lane != laneChanges && !loaded.IsFirstCopy) ||
 				loaded.wasInterrupted
 			s.changesACL = s.changesACL || loaded.ChangesACL || loaded.lane == laneHeld
+			s.mayHideVersion = s.mayHideVersion || loaded.MayHideVersion
 			s.ifAbsent = s.ifAbsent && loaded.IfAbsent
 			s.overwrittenAfter = min(s.overwrittenAfter, loaded.OverwrittenAfter)
 		}
@@ -174,7 +174,7 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 		retry := task{
 			Name: s.name, FailureCount: failureCount + 1, MayHaveLateWrite: s.mayHaveLateWrite,
 			FirstDelayedAt: s.firstDelayedAt, OverwrittenAfter: s.overwrittenAfter, ChangesACL: s.changesACL,
-			ChangedAfter: s.changedAfter, CountsInLag: s.countsInLag,
+			ChangedAfter: s.changedAfter, CountsInLag: s.countsInLag, MayHideVersion: s.mayHideVersion,
 		}
 		u.addTask(laneRetries, min(retryDelayStep*time.Duration(retry.FailureCount), maxLaneRetryDelay), retry)
 		if result == outcomeDeletionDelayed && s.delayedAt == 0 { // A refused ACL must not prevent the deletion.
@@ -206,6 +206,9 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 	for attempt := 1; ; attempt++ {
 		before, _ := s.queue.getState()
 		result, err := s.attemptSync(ctx)
+		if err == nil && s.mayHideVersion && (result == outcomeEqual || result == outcomeDeletionDelayed) {
+			err = s.restrictNoncurrentCopies(ctx)
+		}
 		after, _ := s.queue.getState()
 		// The scan after a restore of the source may have listed the destination before the write arrived.
 		if err == nil && (after.Lineage != before.Lineage || after.Position.Group != before.Position.Group) {
@@ -326,6 +329,8 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 	}
 	exists, isHolding := resolution.Object != nil && !resolution.Object.IsDeleteMarker, stored.HoldReason != ""
 	s.existsAtSource, s.sourceState = exists, newRecentCopy(s.name.Key, resolution.Object)
+	s.mayHideVersion = s.mayHideVersion ||
+		!exists && (resolution.Bucket == nil || resolution.Bucket.Versioning != model.VersioningEnabled)
 	switch {
 	case s.delayedAt == 0 && (s.continuesDeletion || exists && s.ifAbsent):
 		return outcomeSkipped, nil
@@ -378,8 +383,7 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, stored *
 	found, isOverwritten := difference{isMissing: true}, max(object.ModifiedAt, object.PromotedAt) >= s.overwrittenAfter
 	var copied copyState
 	s.reliesOnETag, s.mayKeepHiddenACL = false, false
-	if needsComparison := s.mayBeEqual || isHolding; mayExist &&
-		(needsComparison || object.Size > maxUncomparedSize && !isOverwritten) {
+	if needsComparison := s.mayBeEqual || isHolding; mayExist && (needsComparison || !isOverwritten) {
 		var err error
 		if found, copied, err = s.destination.compareObject(ctx, s.getTarget(), object); err != nil {
 			return 0, err

@@ -1,0 +1,90 @@
+package mirror
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
+)
+
+func TestHiddenVersionLeavesNoPublicCopy(t *testing.T) {
+	s, _ := startSites(t, smallCluster)
+	bucket := s.source.CreateVersionedBucket("photos")
+	putPublicObject := func(key string) *string {
+		output, err := bucket.Client.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: &bucket.Name, Key: &key, Body: strings.NewReader("hello"), ACL: types.ObjectCannedACLPublicRead,
+		})
+		require.NoError(t, err)
+		return output.VersionId
+	}
+	s.startMirror("photos")
+	versions := map[string]*string{}
+	for _, key := range []string{"current", "noncurrent", "destroyed"} {
+		versions[key] = putPublicObject(key)
+	}
+	s.requireConvergence("photos")
+	bucket.PutRandomObject("noncurrent", 10)
+	s.requireConvergence("photos")
+
+	for _, key := range []string{"current", "noncurrent"} {
+		_, err := bucket.Client.PutObjectAcl(t.Context(), &s3.PutObjectAclInput{
+			Bucket: &bucket.Name, Key: &key, VersionId: versions[key], ACL: types.ObjectCannedACLPrivate,
+		})
+		require.NoError(t, err)
+	}
+	_, err := bucket.Client.DeleteObject(t.Context(),
+		&s3.DeleteObjectInput{Bucket: &bucket.Name, Key: new("destroyed"), VersionId: versions["destroyed"]})
+	require.NoError(t, err)
+	s.requireConvergence("photos")
+
+	copies, err := s.destination.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: &bucket.Name})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, len(copies.Versions), 4)
+	for _, copied := range copies.Versions {
+		acl, err := s.destination.GetObjectAcl(t.Context(),
+			&s3.GetObjectAclInput{Bucket: &bucket.Name, Key: copied.Key, VersionId: copied.VersionId})
+		require.NoError(t, err)
+		require.Len(t, acl.Grants, 1, "a version of %s has a grant beside its owner's", *copied.Key)
+	}
+}
+
+func TestTakedownPolicyAtTheDestinationBlocksNoChange(t *testing.T) {
+	s, _ := startSites(t, smallCluster)
+	bucket := s.source.CreateVersionedBucket("photos")
+	keys := []string{"deleted", "reinstated"}
+	for _, key := range keys {
+		bucket.PutRandomObject(key, 400_000)
+		_, err := bucket.Client.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{
+			Bucket: &bucket.Name, Key: &key,
+			Tagging: &types.Tagging{TagSet: []types.Tag{{Key: new("state"), Value: new("removed")}}},
+		})
+		require.NoError(t, err)
+	}
+	s.startMirror("photos", "--delete-delay=1s")
+	s.requireConvergence("photos")
+	_, err := s.destination.PutBucketPolicy(t.Context(), &s3.PutBucketPolicyInput{
+		Bucket: &bucket.Name, Policy: new(`{"Statement": {"Effect": "Deny", "Principal": "*",
+			"Action": ["s3:GetObject", "s3:GetObjectVersion"], "Resource": "arn:aws:s3:::photos/*",
+			"Condition": {"StringEquals": {"s3:ExistingObjectTag/state": "removed"}}}}`),
+	})
+	require.NoError(t, err)
+
+	_, err = bucket.Client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &bucket.Name, Key: &keys[0]})
+	require.NoError(t, err)
+	_, err = bucket.Client.DeleteObjectTagging(t.Context(),
+		&s3.DeleteObjectTaggingInput{Bucket: &bucket.Name, Key: &keys[1]})
+	require.NoError(t, err)
+	harness.WaitUntil(t, func() error {
+		copies, err := harness.DescribeBucket(t.Context(), s.destination, bucket.Name)
+		if err == nil && len(copies) != 1 {
+			return errors.New("the destination still has the deleted object")
+		}
+		return err
+	})
+	s.requireConvergence("photos")
+}
