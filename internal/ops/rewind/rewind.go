@@ -172,8 +172,9 @@ func (r *rewinder) beginRun(ctx context.Context) (isResumed bool, _ error) {
 	if err != nil {
 		return false, err
 	} else if state.Format < model.Format6 {
-		return false, fmt.Errorf("the cluster has format %d, expected %d; finish the upgrade, or use the program of "+
-			"the earlier release while no client writes", state.Format, model.Format6)
+		return false, fmt.Errorf("the cluster has format %d, expected %d; finish the upgrade, use the program of "+
+			"release 0.5.0 while no client writes, or restore the backup with --accept-loss on empty metadata nodes",
+			state.Format, model.Format6)
 	}
 	clock, _, err := indexread.RunQuery(ctx, r.cluster, indexquery.Query{Clock: true})
 	if err != nil {
