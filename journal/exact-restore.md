@@ -17,7 +17,7 @@ at the same log index. Data nodes and gateways see what they see after an electi
 | The gap is searched before the checkpoint is downloaded | The download can take hours |
 | The log is sealed only after the former members have been checked | A restore that is typed by mistake must not disturb a serving group |
 | A backup that the log does not continue falls back to the checkpoint | The operator should not have to know which one is newer |
-| `--accept-loss` is implied for an old backup whose disks have no frame | Such a cluster never had a log, so nothing better exists |
+| `--accept-loss` is implied for an old backup whose disks have no frame and no anchor | Such a cluster never had a log, so nothing better exists |
 
 ## What was deleted
 

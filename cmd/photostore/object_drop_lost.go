@@ -26,6 +26,7 @@ func (c *objectDropLostCommand) Run(ctx context.Context) error {
 	defer client.Close()
 	// Every data node may be lost. A rollback of the removals only brings back versions that cannot be read.
 	client.AcceptPendingCommits()
+	defer warnOfPendingCommit(client)
 	report, err := runDropLost(ctx, client, salvage.DropOptions{
 		IsDryRun: c.DryRun, IgnoresUnreachableNodes: c.Force,
 		OnVersion: func(version fsck.LostVersion) (err error) {

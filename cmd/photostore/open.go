@@ -34,6 +34,7 @@ func (c *openCommand) Run(ctx context.Context) error {
 		message = "Only the access key " + c.Key + " is admitted. Next, make your changes, and run `photostore open`."
 	}
 	client.AcceptPendingCommits() // The data nodes may start later. A loss only closes the cluster again.
+	defer warnOfPendingCommit(client)
 	if _, err := client.Commit(ctx, indexcmd.Command{UpdateSettings: update}); err != nil {
 		return err
 	}

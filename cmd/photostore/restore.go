@@ -69,7 +69,7 @@ type restoreCommand struct {
 	Directory            string   `arg:"" optional:"" type:"path" help:"A backup, on the host of the first --meta node. Without it, the data nodes provide everything."`
 	RecoveryKey          string   `type:"existingfile" placeholder:"FILE" help:"The recovery key, if the backup is encrypted."`
 	FormerMembersStopped bool     `help:"State that the members of the lost group that do not answer will stay stopped."`
-	GiveUpSilentNodes    bool     `help:"Continue although so many data nodes do not answer that they may hold later changes. Those are then lost."`
+	GiveUpSilentNodes    bool     `help:"Continue although so many data nodes do not answer that they may hold later changes. Those are then lost, and finish-restore must follow."`
 	AcceptLoss           bool     `help:"The last resort if the recovery log has a gap: restore only the backup, or the log before the gap. Later changes are lost, and the cluster stays closed."`
 	Open                 bool     `help:"With --accept-loss, let clients in at once, although revoked access keys and outdated ACLs may be valid again."`
 	Until                pastTime `placeholder:"TIME" help:"Return every object to its state at this time, by new commits. It needs the directory of backup --follow, and takes a time such as 2027-01-08T14:05:00Z or 90m for 90 minutes ago."`
@@ -129,6 +129,11 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	} else if response.IsExact {
 		return c.reportExactRestore(ctx, response)
 	}
+	if len(response.DoubtfulNodes) > 0 {
+		fmt.Fprintf(c.getReportOutput(), "Restored the index at log entry %d. It may lack acknowledged changes, "+
+			"because %s did not answer.\n", response.LogIndex, strings.Join(response.DoubtfulNodes, ", "))
+		c.Open = true // The flag asks for service, and the log is probably whole.
+	}
 	if response.LogEndedAt != 0 {
 		c.printEarlyEnd(time.UnixMilli(response.LogEndedAt))
 	}
@@ -187,25 +192,42 @@ func (c *restoreCommand) callRestore(
 }
 
 // waitForRestoredCluster returns once the cluster serves, with the reasons why its index may lack acknowledged changes.
-func (c *restoreCommand) waitForRestoredCluster(
-	ctx context.Context, response *wire.RestoreResponse,
-) (doubts []string, _ error) {
+func (c *restoreCommand) waitForRestoredCluster(ctx context.Context) (doubts []string, _ error) {
 	client, err := c.connect()
 	if err != nil {
 		return nil, err
 	}
 	defer client.Close()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go wait.Repeat(ctx, pollInterval, func() {
+		if err := checkRestoredMembers(ctx, client.GetTransport(), c.Meta); err != nil {
+			cancel(err)
+		}
+	})
 	status, err := waitForDataNodes(ctx, client)
 	if err != nil {
+		// The fence may have caused the failure before the next poll.
+		err = cmp.Or(context.Cause(ctx), checkRestoredMembers(ctx, client.GetTransport(), c.Meta), err)
 		return nil, fmt.Errorf("the index is restored, but: %w", err)
 	}
 	if status.Settings.HasPossibleLoss {
 		doubts = append(doubts, "`photostore member confirm` has ended a cold start of the lost group")
 	}
-	if len(response.DoubtfulNodes) > 0 {
-		doubts = append(doubts, strings.Join(response.DoubtfulNodes, ", ")+" did not answer")
-	}
 	return doubts, nil
+}
+
+// checkRestoredMembers returns an error if a member at one of addresses has fenced itself, which no wait ends.
+func checkRestoredMembers(ctx context.Context, transport *rpc.Client, addresses []string) error {
+	for _, report := range probeMembers(ctx, transport, addresses) {
+		if report != nil && report.Fence.IsSet() {
+			return fmt.Errorf("metadata node %s has fenced itself, because a gateway or another client has seen the "+
+				"entry %d, which the recovery log lacks; start every data node that still has its disk, and repeat "+
+				"the command. If that fails too, the last resort is `photostore restore --accept-loss`",
+				report.Name, report.Fence.MissingEntry.Index)
+		}
+	}
+	return nil
 }
 
 func describeRestoredIndex(logIndex model.LogIndex, doubts []string) string {
@@ -223,15 +245,13 @@ func describeDoubts(doubts []string) string {
 }
 
 func (c *restoreCommand) reportExactRestore(ctx context.Context, response *wire.RestoreResponse) error {
-	doubts, err := c.waitForRestoredCluster(ctx, response)
+	doubts, err := c.waitForRestoredCluster(ctx)
 	switch {
 	case err != nil:
 		return err
 	case c.JSON:
-		// A repetition does not know whether the first run needed the flag.
-		isExact := len(doubts) == 0 && (!response.IsRepeated || !c.GiveUpSilentNodes)
 		return printJSON(
-			map[string]any{"exact": isExact, "repeated": response.IsRepeated, "log_index": response.LogIndex})
+			map[string]any{"exact": len(doubts) == 0, "repeated": response.IsRepeated, "log_index": response.LogIndex})
 	case response.IsRepeated:
 		fmt.Println("An earlier restore has created this metadata group, and it serves. Nothing was changed.")
 	default:

@@ -59,7 +59,7 @@ func (c *restoreCommand) restoreLostIndex(
 	if err != nil {
 		return err
 	}
-	doubts, err := c.waitForRestoredCluster(ctx, response)
+	doubts, err := c.waitForRestoredCluster(ctx)
 	if err == nil {
 		fmt.Fprintf(os.Stderr, "%s. %s.\n", describeRestoredIndex(response.LogIndex, doubts), describeDoubts(doubts))
 	}

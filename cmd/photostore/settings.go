@@ -2,12 +2,25 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
 )
+
+// errPendingChange reports a commit that is not acknowledged, because the recovery log lacks it.
+var errPendingChange = errors.New("the change is pending: the metadata group has it, and the data nodes receive it " +
+	"first when they return; until then a restore of the index loses it, so repeat the command once they run")
+
+// warnOfPendingCommit suits a command whose loss erases nothing and admits nobody.
+func warnOfPendingCommit(client *metaclient.Client) {
+	if client.HasPendingCommit() {
+		fmt.Fprintln(os.Stderr, "warning:", errPendingChange)
+	}
+}
 
 // updateSettings commits the update, unless it is nil, and prints the resulting settings.
 func (c *adminFlags) updateSettings(ctx context.Context, update *indexcmd.UpdateSettings) error {
@@ -26,8 +39,7 @@ func (c *adminFlags) updateSettings(ctx context.Context, update *indexcmd.Update
 		}
 	}
 	if client.HasPendingCommit() {
-		fmt.Fprintln(os.Stderr, "The change is pending: the data nodes receive it first when they return.")
-		return nil
+		return errPendingChange
 	}
 	status, err := requestStatus(ctx, client)
 	if err != nil {

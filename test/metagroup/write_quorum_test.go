@@ -159,7 +159,9 @@ func TestDeleteWaitsForSlowLogNodes(t *testing.T) {
 func TestCollectionIsTurnedOffWhileAllDataNodesAreDown(t *testing.T) {
 	cluster := startForkCluster(t, 1)
 	cluster.Kill(cluster.ListNames(harness.RoleData)...)
-	cluster.Run("collection", "off")
+	result := cluster.TryRun("collection", "off")
+	require.NotZero(t, result.ExitCode, "a restore would lose the change, so it must not be acknowledged")
+	require.Contains(t, result.Stderr, "a restore of the index loses it")
 	require.Regexp(t, `"collection_enabled":\s*false`, cluster.Run("status", "--json"))
 }
 
@@ -170,7 +172,7 @@ func TestCollectionIsTurnedOffWhileTheRestartedGroupWaits(t *testing.T) {
 	cluster.Kill(members...)
 	// A sole voter then leads later than a gateway's request would wait.
 	cluster.StartAfterShellCommand("sleep 2", members...)
-	require.Contains(t, cluster.TryRun("collection", "off").Stderr, "The change is pending")
+	require.Contains(t, cluster.TryRun("collection", "off").Stderr, "the change is pending")
 	cluster.Start(dataNodes...)
 	cluster.WaitUntilSettled()
 	require.Regexp(t, `"collection_enabled":\s*false`, cluster.Run("status", "--json"))

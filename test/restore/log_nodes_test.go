@@ -174,21 +174,32 @@ func TestRestoreRefusesAForkBeforeTheCheckpoint(t *testing.T) {
 	require.Contains(t, c.TryRun("restore").Stderr, "went on from an older index")
 }
 
-func TestIndexIsNotExactAfterAConfirmation(t *testing.T) {
-	c, _, _ := startForkedCluster(t)
+// restoreWithOneSilentNode empties all but the last of the stopped data nodes in silent, and restores without that one.
+func (c *recoverableCluster) restoreWithOneSilentNode(silent []string) (report string) {
+	for _, name := range silent[:len(silent)-1] {
+		c.Wipe(name)
+		c.Start(name)
+		c.WaitForState(name, "up")
+	}
 	c.replaceCheckpoint()
 	c.replaceCheckpoint()
 	c.WipeMetadata()
-	report := c.Run("restore", "--give-up-silent-nodes")
+	return c.Run("restore")
+}
+
+func TestIndexIsNotExactAfterAConfirmation(t *testing.T) {
+	c, informed, _ := startForkedCluster(t)
+	report := c.restoreWithOneSilentNode(informed)
 	require.NotContains(t, report, "exact")
 	require.Contains(t, report, "It may lack acknowledged changes, because `photostore member confirm`")
-	require.Contains(t, report, "data-1, data-2, data-3 did not answer")
 	require.Contains(t, c.Run("restore", "--json"), `"exact": false`)
 }
 
-func TestRestoreRefusesLogNodesThatTheLogHasLeft(t *testing.T) {
-	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 6, RepairDelay: time.Second})
-	former, later := []string{"data-1", "data-2", "data-3"}, []string{"data-4", "data-5", "data-6"}
+// startClusterWithMovedLog returns a cluster whose log has left the stopped data nodes in former. Only those in later
+// know of the object "later".
+func startClusterWithMovedLog(t *testing.T) (c *recoverableCluster, former, later []string, content []byte) {
+	c = startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 6, RepairDelay: time.Second})
+	former, later = []string{"data-1", "data-2", "data-3"}, []string{"data-4", "data-5", "data-6"}
 	c.Kill(later...)
 	c.waitForLogNodes(former)
 	// The first checkpoint may be only on the later nodes, and the restore would then stop at that gap.
@@ -197,7 +208,11 @@ func TestRestoreRefusesLogNodesThatTheLogHasLeft(t *testing.T) {
 	c.Kill(former...)
 	c.Start(later...)
 	c.waitForLogNodes(later)
-	content := c.photos.PutRandomObject("later", 100)
+	return c, former, later, c.photos.PutRandomObject("later", 100)
+}
+
+func TestRestoreRefusesLogNodesThatTheLogHasLeft(t *testing.T) {
+	c, former, later, content := startClusterWithMovedLog(t)
 	c.Kill(later...)
 	c.WipeMetadata()
 	c.Start(former...)

@@ -1,6 +1,8 @@
 package upgrade
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -8,6 +10,8 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/statusapi"
+	"photostore/internal/cluster/wire"
+	"photostore/internal/ops/devcluster"
 	"photostore/test/harness"
 )
 
@@ -32,6 +36,45 @@ func restoreOldBackup(t *testing.T, release oldRelease) {
 	require.Contains(t, cluster.Run("restore", backup), "Restored the exact index")
 	stored.requireVersions()
 	cluster.WaitForCleanFsck("--deep")
+}
+
+// Without the log directories, only the anchors on the data disks show that the cluster has had a recovery log.
+func TestBackupWithoutARecoveryLogIsRefusedOnceTheDisksHaveOne(t *testing.T) {
+	cluster := startOldCluster(t, release040)
+	currentBinary, backup := cluster.Dev.Executable, filepath.Join(t.TempDir(), "backup")
+	cluster.Dev.Executable = release040.getBinary(t)
+	cluster.Run("backup", backup)
+
+	cluster.Dev.Executable = currentBinary
+	cluster.KillAll()
+	require.NoError(t, cluster.Dev.UpdateLayout(func(layout *devcluster.Layout) error {
+		layout.Options.LogBytes = 16 << 20
+		return nil
+	}))
+	cluster.StartAll()
+	waitForNewestFormat(t, cluster)
+	cluster.WaitUntilRecoverable()
+	client, dataNodes := cluster.ConnectMetadata(), cluster.ListNames(harness.RoleData)
+	placementMap, err := client.RefreshMap(t.Context())
+	require.NoError(t, err)
+	harness.WaitUntil(t, func() error {
+		for node := range placementMap.Nodes() {
+			evidence, err := wire.MethodReadLogEvidence.Call(
+				t.Context(), client.GetTransport(), node.Address, &node.Disk)
+			if err == nil && evidence.Anchor != nil {
+				return nil
+			}
+		}
+		return errors.New("no data disk has an anchor")
+	})
+	cluster.Kill(dataNodes...)
+	cluster.WipeMetadata()
+	require.NoError(t, os.RemoveAll(filepath.Dir(cluster.Dev.GetSSDDirectory(dataNodes[0]))))
+	cluster.Start(dataNodes...)
+
+	result := cluster.TryRun("restore", backup)
+	require.NotZero(t, result.ExitCode, result.Stdout)
+	require.Contains(t, result.Stderr, "--accept-loss")
 }
 
 // Each restore reads checkpoints, segments and frames that the other release has written.

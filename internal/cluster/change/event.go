@@ -30,6 +30,7 @@ type Event struct {
 
 // Entry describes the log entry that has caused an Event. Lineage and Index order the entries of all time.
 type Entry struct {
+	// Lineage also grows at a `member confirm` that may have given up entries.
 	Lineage model.Lineage  `cbor:"1,keyasint,omitempty"`
 	Index   model.LogIndex `cbor:"2,keyasint,omitempty"`
 	// Time is the cluster time, in milliseconds since the Unix epoch, and Uptime that of the index.

@@ -24,6 +24,8 @@ type AbandonLogNodes struct {
 	// MayHaveLostChanges means that they may hold entries which this log lacks. The index then records
 	// model.Settings.PossibleLossAt, and turns collection off (invariant I10).
 	MayHaveLostChanges bool `cbor:"1,keyasint,omitempty"`
+	// WallTime is the leader's clock, in milliseconds since the Unix epoch. It needs model.Format6.
+	WallTime int64 `cbor:"1520,keyasint,omitempty"`
 }
 
 // LogNodeChange is a set that is in force after the entry at Index.

@@ -51,7 +51,7 @@ type RestoreRequest struct {
 	AreFormerMembersStopped bool `cbor:"541,keyasint,omitempty"`
 	// Cluster, unless zero, is the only cluster whose backup and data nodes may be used.
 	Cluster model.ClusterID `cbor:"660,keyasint,omitempty"`
-	// NeedsExactIndex refuses the backup of a cluster that never had a recovery log.
+	// NeedsExactIndex refuses a restore that would start a new lineage.
 	NeedsExactIndex bool `cbor:"662,keyasint,omitempty"`
 	// GivesUpSilentNodes continues although the data nodes that do not answer may know a later end of the log.
 	GivesUpSilentNodes bool `cbor:"730,keyasint,omitempty"`
@@ -77,6 +77,7 @@ type RestoreResponse struct {
 	// request has Until and the log has no entry after that time.
 	LogEndedAt int64 `cbor:"1,keyasint,omitempty"`
 	// IsExact means that the index has the whole recovery log, which ends at LogIndex, and keeps its lineage.
+	// It excludes DoubtfulNodes.
 	IsExact  bool           `cbor:"540,keyasint,omitempty"`
 	LogIndex model.LogIndex `cbor:"541,keyasint,omitempty"`
 	// IsRepeated means that an earlier restore has created the group, and that nothing was changed.

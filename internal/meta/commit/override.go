@@ -35,7 +35,11 @@ func (c *Core) ConfirmLog(done func(error)) {
 	case state.Format < model.Format5:
 		finish(nil)
 	default:
-		commands := []indexcmd.Command{{AbandonLogNodes: &indexcmd.AbandonLogNodes{MayHaveLostChanges: !isConfirmed}}}
+		command := &indexcmd.AbandonLogNodes{MayHaveLostChanges: !isConfirmed}
+		if state.Format >= model.Format6 {
+			command.WallTime = c.config.ReadClock().UnixMilli()
+		}
+		commands := []indexcmd.Command{{AbandonLogNodes: command}}
 		batch := indexcmd.Batch{
 			Version: indexcmd.SelectBatchVersion(commands), Cluster: state.Cluster, Lineage: state.Lineage,
 			Generation: state.Generation, KnownIndex: state.Index, Commands: commands,

@@ -25,8 +25,8 @@ type StageFunc func(
 	ctx context.Context, request *wire.RestoreRequest, scratchDirectory, stagedDirectory string,
 ) (model.AppliedPosition, wire.RestoreResponse, error)
 
-// Restore is Bootstrap with a rebuilt index as the first state. An exact restore also takes members that hold a
-// state which cannot serve. It discards that only once the new one is durable and verified.
+// Restore is Bootstrap with a rebuilt index as the first state. A restore that seals the recovery log also takes
+// members that hold a state which cannot serve. It discards that only once the new one is durable and verified.
 func (n *Node) Restore(ctx context.Context, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
 	// An interrupted call may still be running.
 	for !n.stagedMutex.TryLock() {
@@ -50,14 +50,15 @@ func (n *Node) Restore(ctx context.Context, request *wire.RestoreRequest) (*wire
 		restored, err = replica.DecodeRecord(position)
 	}
 	// The end of the recovery log has later members, with which StageBackup has made this check.
-	if err == nil && !response.IsExact && request.Directory != "" {
+	hasSealedLog := response.IsExact || len(response.DoubtfulNodes) > 0
+	if err == nil && !hasSealedLog && request.Directory != "" {
 		err = request.CheckSilentAddresses(listVoterAddresses(restored.Members))
 	}
 	if err != nil {
 		return nil, model.Errorf(model.CodeInvalidRequest, "metadata node %s cannot rebuild the index: %v",
 			n.config.Name, err)
 	}
-	if response.IsExact {
+	if hasSealedLog {
 		if err := n.discardStates(ctx, request.Addresses); err != nil {
 			return nil, err
 		}

@@ -202,6 +202,32 @@ func TestRestoreOfABackupKeepsTheBacklogAndRecordsALoss(t *testing.T) {
 	require.Equal(t, events[0].Entry.Time, queue.UnreportedLoss.Since)
 }
 
+func TestConfirmationOfARolledBackLogReusesNoIDAndNoSequencer(t *testing.T) {
+	t.Parallel()
+	// putOnBranch returns the event of a put that follows the same prefix of the log in every call.
+	putOnBranch := func(earlierPutCount int, command indexcmd.AbandonLogNodes) (change.Queue, change.QueuedEvent) {
+		f := newFixture(t, 1)
+		bucket := f.createBucketWithEvents(100)
+		f.requireCommit(indexcmd.Command{AbandonLogNodes: &command})
+		for range earlierPutCount + 1 {
+			f.requireCommit(f.buildPut(bucket, "photo"))
+		}
+		queue, events := f.readBacklog("all")
+		last := events[len(events)-1]
+		last.Version = model.VersionID(f.query(indexquery.Query{LastID: true}).LastID)
+		return queue, last
+	}
+	queue, lost := putOnBranch(20, indexcmd.AbandonLogNodes{WallTime: 1 << 40})
+	require.Zero(t, queue.UnreportedLoss, "a confirmation in a running group loses nothing")
+	for _, wallTime := range []int64{1 << 41, 1<<41 + 1000} {
+		queue, event := putOnBranch(0, indexcmd.AbandonLogNodes{MayHaveLostChanges: true, WallTime: wallTime})
+		require.True(t, queue.UnreportedLoss.IsRestore && queue.UnclearedLoss.IsRestore)
+		require.Greater(t, event.Entry.Lineage, lost.Entry.Lineage)
+		require.Greater(t, event.Version, lost.Version)
+		lost = event
+	}
+}
+
 func TestStoredEventsHoldBackTheErasure(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)

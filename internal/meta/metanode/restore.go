@@ -133,7 +133,10 @@ func (r *restorer) stageState(
 	}
 	config := index.Config{Directory: scratchDirectory, CacheBytes: r.cacheBytes, Logger: r.logger}
 	err = source.UseIndex(ctx, config, func(rebuilt restore.Result) (err error) {
-		if request.NeedsExactIndex && !rebuilt.HasWholeLog {
+		if request.NeedsExactIndex && rebuilt.DoubtfulNodes != nil {
+			return errors.New("--until and --revert need the exact index, which the silent data nodes may hold; " +
+				"run `photostore restore --give-up-silent-nodes` without them")
+		} else if request.NeedsExactIndex && !rebuilt.HasWholeLog {
 			return errors.New("the cluster was lost before its upgrade to format 5, so only a restore with " +
 				"--accept-loss can return to an earlier state")
 		}

@@ -208,21 +208,24 @@ func (r *rebuild) findLatestKnownEnd(ctx context.Context) *recoverylog.FrameHead
 }
 
 // precedesLog reports whether the backup precedes model.Format5, every data node that it has as up answers, and
-// none that answers has a frame.
+// none that answers has a frame or an anchor.
 func (r *rebuild) precedesLog(ctx context.Context) bool {
 	if r.formerMap == nil || r.formerFormat >= model.Format5 {
 		return false
 	}
+	evidenceCtx := ctx // A silent node can use up the period, and the others' anchors must still be read.
 	ctx, cancel := context.WithTimeout(ctx, announcementPeriod)
 	defer cancel()
 	for ctx.Err() == nil {
 		r.reader.Disks = r.listDisks()
 		newest, answered := r.reader.FindNewestFrame(ctx, r.cluster)
+		r.collectEvidence(evidenceCtx)
 		isSilent := func(node *ring.Node) bool {
 			return !node.Health.IsDown && node.State != ring.NodeRetired && !slices.Contains(answered, node.Disk)
 		}
-		if newest != nil || !slices.ContainsFunc(slices.Collect(r.formerMap.Nodes()), isSilent) {
-			return newest == nil
+		hasLog := newest != nil || r.evidence.FindNewestAnchor() != nil
+		if hasLog || !slices.ContainsFunc(slices.Collect(r.formerMap.Nodes()), isSilent) {
+			return !hasLog
 		}
 		_ = wait.Sleep(ctx, pollInterval) // The loop ends with ctx.
 	}

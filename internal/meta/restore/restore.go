@@ -2,7 +2,7 @@
 //
 // An exact restore ends where the recovery log ends, so it has every change that any client was told of. It
 // starts from a backup if one is given and the log continues it, and otherwise from the checkpoint on the data
-// nodes. A restore that accepts a loss ends earlier, and its caller starts a new lineage.
+// nodes. A restore that accepts a loss or gives up silent nodes may end earlier, and its caller starts a new lineage.
 package restore
 
 import (
@@ -53,10 +53,11 @@ type Source struct {
 // Result is a rebuilt state.
 type Result struct {
 	Index *index.Index
-	// HasWholeLog means that Index has the recovery log up to its end. The other fields are valid only then.
+	// HasWholeLog means that Index has the recovery log up to its end. History is valid only then.
 	HasWholeLog bool
 	History     model.History
-	// DoubtfulNodes names the data nodes that Source.GivesUpSilentNodes has given up. They may know a later end.
+	// DoubtfulNodes names the data nodes that Source.GivesUpSilentNodes has given up. They may know a later end, so
+	// HasWholeLog is false unless it is empty.
 	DoubtfulNodes []string
 }
 
@@ -119,7 +120,8 @@ type rebuild struct {
 }
 
 func (r *rebuild) buildResult(rebuilt *index.Index) Result {
-	return Result{Index: rebuilt, HasWholeLog: !r.AcceptsLoss, History: r.history, DoubtfulNodes: r.doubtfulNodes}
+	hasWholeLog := !r.AcceptsLoss && r.doubtfulNodes == nil
+	return Result{Index: rebuilt, HasWholeLog: hasWholeLog, History: r.history, DoubtfulNodes: r.doubtfulNodes}
 }
 
 // useCheckpoint starts again if a gap turns out to precede a later segment, which may lead to another checkpoint.

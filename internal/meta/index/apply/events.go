@@ -96,7 +96,7 @@ func (t *Transaction) editEventQueue(position int) *change.Queue {
 
 // storeEvents runs at the end of a batch.
 func (t *Transaction) storeEvents() {
-	entry := change.Entry{Lineage: t.Lineage, Index: t.batch.index, Time: t.batch.time, Uptime: t.Uptime}
+	entry := change.Entry{Lineage: t.GetBranch(), Index: t.batch.index, Time: t.batch.time, Uptime: t.Uptime}
 	for position, destination := range t.Destinations {
 		if events := t.batch.events[t.EventQueues[position].ID]; len(events) > 0 {
 			queue := t.editEventQueue(position)
@@ -144,11 +144,11 @@ func (t *Transaction) acknowledgeEvents(command *indexcmd.AcknowledgeEvents) {
 	}
 }
 
-// recordRestoreLoss tells every destination that a restore at the time now has given up the changes after this state.
-func (t *Transaction) recordRestoreLoss(now int64) {
-	loss := change.Loss{Since: t.Time, Until: max(now, t.Time), IsRestore: true}
+// recordRestoreLoss tells every destination that changes between getStart and the time now may have been given up.
+func (t *Transaction) recordRestoreLoss(now int64, getStart func(*change.Queue) int64) {
 	for position := range t.EventQueues {
 		queue := t.editEventQueue(position)
+		loss := change.Loss{Since: min(getStart(queue), t.Time), Until: max(now, t.Time), IsRestore: true}
 		queue.UnreportedLoss, queue.UnclearedLoss = queue.UnreportedLoss.Add(loss), queue.UnclearedLoss.Add(loss)
 	}
 }

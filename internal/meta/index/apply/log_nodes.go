@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
@@ -27,6 +28,12 @@ func (t *Transaction) abandonLogNodes(command *indexcmd.AbandonLogNodes) {
 	if command.MayHaveLostChanges {
 		t.Settings.PossibleLossAt, t.Settings.MayLackDisks = max(t.batch.time, 1), true
 		t.Settings.CollectionEnabled = false
+		if t.Format >= model.Format6 {
+			t.Branch = max(t.GetBranch()+1, model.Lineage(command.WallTime))
+			t.skipIDsOfEarlierLineages()
+			// The clock has advanced since the cold start, but no event was delivered.
+			t.recordRestoreLoss(command.WallTime, func(queue *change.Queue) int64 { return queue.DeliveredUntil })
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package apply
 import (
 	"slices"
 
+	"photostore/internal/cluster/change"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -30,7 +31,7 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 		MutationTime: min(max(t.GatewayTime, t.ChangeTime), t.LeaderTime+maxClientClockLag.Milliseconds()),
 	})
 	t.addFormat4Fields(&t.RestorePoints[len(t.RestorePoints)-1])
-	t.Lineage = max(t.Lineage+1, model.Lineage(now))
+	t.Lineage = max(t.GetBranch()+1, model.Lineage(now))
 	t.Settings.CollectionEnabled, t.Settings.IsClosed, t.Settings.AdmittedAccessKey = false, true, ""
 	t.Settings.RestoreKind = kind
 	if kind != model.RestoreUnknown && t.Format >= model.Format2 {
@@ -48,7 +49,7 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 		t.storeMap(t.PlacementMap.RevokeAllConfirmations(t.Format))
 	}
 	t.discardRecoveryLog()
-	t.recordRestoreLoss(now)
+	t.recordRestoreLoss(now, func(*change.Queue) int64 { return t.Time })
 	// The floor passes every blob of the backup, which IsFromBackup relies on.
 	for range model.GenerationsPerGrace + 1 {
 		t.startGeneration()
@@ -100,7 +101,7 @@ func (t *Transaction) recordResumptionTimes(previous *model.Settings) {
 }
 
 func (t *Transaction) skipIDsOfEarlierLineages() {
-	t.LastID = max(t.LastID+RestoreIDGap, uint64(t.Lineage)*idsPerMillisecond)
+	t.LastID = max(t.LastID+RestoreIDGap, uint64(t.GetBranch())*idsPerMillisecond)
 }
 
 // checkRestoredBlobs refuses a write whose content is blobs of the backup, which may have been collected since.

@@ -113,6 +113,9 @@ type Header struct {
 	AgeLimits AgeLimits `cbor:"1450,keyasint,omitempty"`
 	// UsedReserveBytes estimates the growth since model.Settings.IndexFull was set, and needs model.Format6.
 	UsedReserveBytes int64 `cbor:"1453,keyasint,omitempty"`
+	// Branch, unless zero, numbers the history after the last entries that the lineage may have lost. Like a lineage
+	// it is a time, and it exceeds the lineage in which it was set. It needs model.Format6.
+	Branch model.Lineage `cbor:"1520,keyasint,omitempty"`
 	// DeletedDates and the next two fields need model.Format6. MaxDeletedDate is the highest date of a deleted object
 	// since the last reset, in seconds. LargestStep is the cluster time before and after a forward step since then.
 	DeletedDates   model.DeletedDates `cbor:"1454,keyasint,omitzero"`
@@ -121,6 +124,10 @@ type Header struct {
 	// Rewinds needs model.Format6. It is replaced, never modified.
 	Rewinds []Rewind `cbor:"1400,keyasint,omitempty"`
 }
+
+// GetBranch returns a number that grows whenever acknowledged entries may have been given up. The IDs and the
+// sequencers of events derive from it, because clients keep those of the lost entries.
+func (h *Header) GetBranch() model.Lineage { return max(h.Lineage, h.Branch) }
 
 // LimitByClusterTime returns timestamp, but from model.Format5 on at most the cluster time.
 func (h *Header) LimitByClusterTime(timestamp int64) int64 {

@@ -1,0 +1,138 @@
+package restore
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
+	"photostore/test/knownbug"
+)
+
+// These tests ask the reader of a restore whether the recovery log has every acknowledged entry. They ask after each
+// fault, and do not first wait for a new checkpoint, which would hide a gap.
+
+// checkRestorability returns an error unless the data nodes restore every entry up to acknowledgedIndex.
+func (c *recoverableCluster) checkRestorability(acknowledgedIndex uint64) error {
+	result := c.TryRun("restore", "--dry-run", "--json")
+	if result.ExitCode != 0 {
+		return fmt.Errorf("the entries up to %d cannot be restored: %s", acknowledgedIndex, result.Stderr)
+	}
+	var report struct {
+		LogIndex uint64 `json:"log_index"`
+	}
+	require.NoError(c.t, json.Unmarshal([]byte(result.Stdout), &report))
+	if report.LogIndex < acknowledgedIndex {
+		return fmt.Errorf("a restore ends at entry %d, expected at least %d", report.LogIndex, acknowledgedIndex)
+	}
+	return nil
+}
+
+// commitChange returns the index of a stored entry that is no earlier than a new change.
+func (c *recoverableCluster) commitChange() uint64 {
+	harness.WaitUntil(c.t, func() error { return c.photos.DeleteObject(c.t.Context(), "photo") })
+	return c.readStoredIndex()
+}
+
+// readStoredIndex returns the index of the last entry that the leader has named as stored in the recovery log.
+func (c *recoverableCluster) readStoredIndex() uint64 {
+	state, err := c.ConnectMetadata().RefreshState(c.t.Context())
+	require.NoError(c.t, err)
+	return uint64(state.Witness.Index)
+}
+
+// checkRestorabilityAfterFaults injects each fault into each data node in turn, and stops at the first violation.
+// A fault leaves its node running. The cluster may then repair until its status says that a restore would succeed.
+func (c *recoverableCluster) checkRestorabilityAfterFaults(faults ...func(name string)) error {
+	for faultIndex, injectFault := range faults {
+		for _, name := range c.ListNames(harness.RoleData) {
+			c.commitChange()
+			injectFault(name)
+			c.WaitForReadiness(name)
+			acknowledgedIndex := c.commitChange()
+			c.WaitUntilSettled()
+			c.WaitUntilRecoverable()
+			if err := c.checkRestorability(acknowledgedIndex); err != nil {
+				return fmt.Errorf("after fault %d of %s, the status is recoverable, but %w", faultIndex, name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func TestIndexIsRestorableAfterEachCrash(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3})
+	require.NoError(t, c.checkRestorabilityAfterFaults(func(name string) {
+		c.Kill(name)
+		c.commitChange() // The node misses this frame.
+		c.Start(name)
+	}))
+}
+
+// Repair replaces the blobs that a disk has lost, but not its frames. The next segment is due after ten minutes.
+func TestKnownBugRolledBackLogNodesLoseFrames(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3})
+	oldDisks := map[string]string{}
+	for _, name := range c.ListNames(harness.RoleData) {
+		c.Pause(name)
+		oldDisks[name] = c.SnapshotDisk(name)
+		c.Resume(name)
+	}
+	violation := c.checkRestorabilityAfterFaults(func(name string) {
+		c.RollBackDisk(name, oldDisks[name])
+		c.Start(name)
+	})
+	expectGap(t, violation)
+}
+
+// With one of three data nodes down, the other two store frames, but no partition takes a segment.
+func TestKnownBugLargeBatchesOverwriteFramesWithoutASegment(t *testing.T) {
+	const (
+		minLogBytes, maxKeyBytes, maxKeyCount = 16 << 20, 1024, 1000
+		// refusalTimeout ends the load if the cluster holds it back, as it should.
+		refusalTimeout = 30 * time.Second
+	)
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, LogBytes: minLogBytes})
+	c.Kill("data-3")
+	batch := &types.Delete{Quiet: new(true)}
+	for range maxKeyCount {
+		var key string // Random text keeps the frames large if they are compressed.
+		for len(key) < maxKeyBytes {
+			key += rand.Text()
+		}
+		batch.Objects = append(batch.Objects, types.ObjectIdentifier{Key: new(key[:maxKeyBytes])})
+	}
+	deleteBatch := func(ctx context.Context) error {
+		output, err := c.photos.Client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &c.photos.Name, Delete: batch})
+		if err == nil && len(output.Errors) > 0 {
+			err = errors.New(*output.Errors[0].Code)
+		}
+		return err
+	}
+	for sentBytes := 0; sentBytes <= minLogBytes; sentBytes += maxKeyBytes * maxKeyCount {
+		if retryUntilTimeout(t.Context(), refusalTimeout, deleteBatch) != nil {
+			break
+		}
+	}
+	acknowledgedIndex := c.readStoredIndex()
+	c.WipeMetadata()
+	c.Start("data-3")
+	expectGap(t, c.checkRestorability(acknowledgedIndex))
+}
+
+// expectGap is knownbug.ExpectFailure for a violation that must be a gap in the recovery log.
+func expectGap(t *testing.T, violation error) {
+	t.Helper()
+	if violation != nil {
+		require.ErrorContains(t, violation, "the recovery log has a gap")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
