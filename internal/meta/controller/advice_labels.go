@@ -18,7 +18,7 @@ func adviseOnLabels(status *statusapi.Status) []statusapi.Advice {
 	return slices.Concat(adviseOnMissingZones(status), adviseOnMetadataZones(status), adviseOnSpellings(members),
 		adviseOnSplitHosts(members, "rack", func(node statusapi.DataNodeStatus) string { return node.Rack }),
 		adviseOnSplitHosts(members, "zone", func(node statusapi.DataNodeStatus) string { return node.Zone }),
-		adviseOnMissingRacks(members), adviseOnSmallZones(listLabels(members)))
+		adviseOnSplitMachines(members), adviseOnMissingRacks(members), adviseOnSmallZones(listLabels(members)))
 }
 
 // listMembers returns the data nodes that have a share.

@@ -81,7 +81,9 @@ func addProcessLosses(status *statusapi.Status) {
 		}
 		loss := &status.DomainLosses[index]
 		names := findLargestGroup(liveVoters, level)
-		if len(names) > countSpareVoters(len(liveVoters), len(voters)) {
+		if machines := listSplitMachines(listMembers(status)); len(machines) > 0 {
+			loss.Reason = fmt.Sprintf("the data nodes at %s state different hosts", formatNames(machines))
+		} else if len(names) > countSpareVoters(len(liveVoters), len(voters)) {
 			loss.Reason = fmt.Sprintf("without %s the metadata nodes have no majority", formatNames(names))
 		} else if hosts := listSplitHosts(labels, level); len(hosts) > 0 {
 			loss.Reason = fmt.Sprintf("the nodes on %s state different %ss", formatNames(hosts), level)

@@ -1,0 +1,43 @@
+package controller
+
+import (
+	"maps"
+	"net"
+	"slices"
+
+	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/statusapi"
+)
+
+// listSplitMachines returns the addresses, without ports, whose data nodes state different hosts. Such a machine can
+// hold several copies. A cluster on a single machine may label its nodes as it likes.
+func listSplitMachines(members []statusapi.DataNodeStatus) []string {
+	hostsByMachine, splitMachines := map[string]string{}, map[string]bool{}
+	for _, node := range members {
+		machine, _, err := net.SplitHostPort(node.Address)
+		if err != nil || net.ParseIP(machine).IsLoopback() {
+			continue
+		}
+		host := ring.FoldLabel(node.Host)
+		if other, exists := hostsByMachine[machine]; exists && other != host {
+			splitMachines[machine] = true
+		}
+		hostsByMachine[machine] = host
+	}
+	if len(hostsByMachine) == 1 {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(splitMachines))
+}
+
+func adviseOnSplitMachines(members []statusapi.DataNodeStatus) []statusapi.Advice {
+	machines := listSplitMachines(members)
+	if len(machines) == 0 {
+		return nil
+	}
+	return []statusapi.Advice{{
+		Problem: formatNames(machines) + ": the data nodes at one address differ in --host, so that machine " +
+			"may hold several copies",
+		Remedy: "restart them with the same --host",
+	}}
+}
