@@ -24,7 +24,8 @@ the header is part of the index and the plan is computed from the owners.
 - **Writes with exactly N nodes.** During an increase from 3 to 4 on four nodes, every partition soon has all four as owners. One failure would then stop all
   writes, although P6 promises them on any three. A move may therefore have any length from N to the target. A substitution drops an owner
   for which there is no replacement, and the plan has as many owners as there are members.
-- **The release of a surplus owner.** Former owners were released by a confirmation. After a decrease nobody has anything to confirm, so the move itself checks I3.
+- **The release of a surplus owner.** Former owners were released by a confirmation. After a decrease nobody had anything to confirm, so the move itself checks I3.
+  That [kept corrupt copies](bugs/lower-replica-count-keeps-corrupt-copy.md), so the remaining owners now read theirs first.
 - **The recovery log.** Its quorum follows the target, and N rises only after a segment covers the frames that the smaller quorum stored. The set of log nodes never
   shrank before, and a quorum of two among twelve would have made a cold start wait for eleven.
 - **A stale count on the data node.** The check that discards unreadable pages compared a partition's copies with the count in the node's assignment, which is

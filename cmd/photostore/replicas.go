@@ -21,7 +21,8 @@ type replicasCommand struct {
 
 func (*replicasCommand) Help() string {
 	return "A higher count takes effect when every object has the new copies. A lower count takes effect at once, " +
-		"and the surplus copies are deleted. Another count may be set at any time."
+		"and the surplus copies are deleted once the remaining ones have been read and verified. " +
+		"Another count may be set at any time."
 }
 
 func (c *replicasCommand) Run(ctx context.Context) error {
@@ -30,12 +31,17 @@ func (c *replicasCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	if _, err := client.RefreshMap(ctx); err != nil {
+	placementMap, err := client.RefreshMap(ctx)
+	if err != nil {
 		return err
 	}
-	if format := client.GetState().Format; format < model.Format5 {
-		return fmt.Errorf("the cluster has format %d, and a change of the replica count needs %d: "+
-			"finish the upgrade first", format, model.Format5)
+	requiredFormat := model.Format5
+	if c.Count < placementMap.GetReplicaCount() {
+		requiredFormat = model.Format6 // An earlier format deletes copies without reading those that stay.
+	}
+	if format := client.GetState().Format; format < requiredFormat {
+		return fmt.Errorf("the cluster has format %d, and this change of the replica count needs %d: "+
+			"finish the upgrade first", format, requiredFormat)
 	}
 	change := &ring.Change{SetReplicaCount: &c.Count}
 	if c.DryRun {

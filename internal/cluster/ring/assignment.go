@@ -42,6 +42,8 @@ type Assignment struct {
 	Node   Node   `cbor:"2,keyasint"`
 	// Partitions has every duty other than DutyNone, in partition order.
 	Partitions []AssignedPartition `cbor:"3,keyasint,omitempty"`
+	// Verifications has the partitions with a Partition.GetVerificationEpoch, and that epoch, in partition order.
+	Verifications []Confirmation `cbor:"4,keyasint,omitempty"`
 }
 
 // BuildAssignment returns the assignment of a node of this map. candidates is m.PartitionsAndSlots(),
@@ -51,6 +53,10 @@ func (m *Map) BuildAssignment(node *Node, candidates iter.Seq[*Partition]) *Assi
 	for partition := range candidates {
 		if partition.IsHolder(node.ID) {
 			assignment.Partitions = append(assignment.Partitions, m.GetAssignedPartition(partition, node.ID))
+		}
+		if epoch := partition.GetVerificationEpoch(node.ID); epoch != 0 {
+			assignment.Verifications = append(assignment.Verifications,
+				Confirmation{Partition: partition.ID, Epoch: epoch})
 		}
 	}
 	return assignment

@@ -76,6 +76,9 @@ type Confirm struct {
 	CopiedBytes int64 `cbor:"4,keyasint,omitempty"`
 	// PartialConfirmations are ignored before format 4.
 	PartialConfirmations []PartialConfirmation `cbor:"5,keyasint,omitempty"`
+	// Verifications are the elements of Assignment.Verifications whose copies the node has read since. It has reported
+	// every damaged one as a Loss before.
+	Verifications []Confirmation `cbor:"6,keyasint,omitempty"`
 }
 
 // Confirmation names a partition and the epoch of the first view of the index that the node

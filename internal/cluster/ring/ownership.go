@@ -31,11 +31,12 @@ func (m *Map) IsMoving(partition *Partition) bool {
 
 // releaseFormerOwners is the only way in which a partition with blobs loses a holder (invariant I3).
 func (b *mapBuilder) releaseFormerOwners(partition *Partition) {
-	if len(partition.FormerOwners) == 0 || !partition.AreRemainingBlobsConfirmed(b.GetNode) {
+	if len(partition.FormerOwners) == 0 || !partition.AreRemainingBlobsConfirmed(b.GetNode) ||
+		partition.awaitsVerification() {
 		return
 	}
 	partition = b.editPartition(partition)
-	partition.FormerOwners, partition.RetainedRanges = nil, nil
+	partition.FormerOwners, partition.RetainedRanges, partition.Verification = nil, nil, nil
 	for index := range partition.Owners {
 		partition.Owners[index].SubstituteFor = 0
 	}
@@ -86,6 +87,7 @@ func (b *mapBuilder) moveOwners(moves []Move) {
 		}
 		if b.environment.IsPartitionEmpty != nil && b.environment.IsPartitionEmpty(partition.ID) {
 			partition.FormerOwners, partition.RetainedRanges, partition.LostBlobs = nil, nil, nil
+			partition.Verification = nil
 			for index, owner := range partition.Owners {
 				partition.Owners[index].Confirmed = b.GetNode(owner.Node).Incarnation
 				partition.Owners[index].SubstituteFor = 0
@@ -104,6 +106,7 @@ func (b *mapBuilder) moveOwners(moves []Move) {
 				partition.Owners[index].SubstituteFor = claim.SubstituteFor
 			}
 		}
+		b.planVerification(previous, partition)
 		if len(partition.Owners) < len(previous.Owners) {
 			b.releaseFormerOwners(partition) // The remaining owners may have nothing left to confirm.
 		}
@@ -143,6 +146,9 @@ func (b *mapBuilder) confirmPartitions(confirm *Confirm) error {
 	}
 	for _, partial := range confirm.PartialConfirmations {
 		b.addPartialConfirmation(node, partial)
+	}
+	for _, verified := range confirm.Verifications {
+		b.addVerification(node.ID, verified)
 	}
 	return nil
 }

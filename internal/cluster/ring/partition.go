@@ -41,6 +41,8 @@ type Partition struct {
 	RetainedRanges []CopyRange
 	// LostBlobs is nil unless an owner has made a PartialConfirmation, which needs format 4.
 	LostBlobs *LostBlobs
+	// Verification is nil unless FormerOwners has a surplus owner. It needs format 6.
+	Verification *Verification `cbor:"-"`
 }
 
 // FindOwner returns the node's entry in Owners, or nil.

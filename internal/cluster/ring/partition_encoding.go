@@ -5,17 +5,26 @@ import (
 	"photostore/internal/cluster/model"
 )
 
-// The first bytes of CBOR arrays of five, six and two elements.
+// The first bytes of CBOR arrays of five, six, two and three elements.
 const (
-	shortPartitionHead = 0x85
-	longPartitionHead  = 0x86
-	slotPartitionHead  = 0x82
+	shortPartitionHead     = 0x85
+	longPartitionHead      = 0x86
+	slotPartitionHead      = 0x82
+	verifyingPartitionHead = 0x83
 )
 
 // slotPartition is the encoding of a slot, which format 5 introduced. Record has no Code.
 type slotPartition struct {
 	_      struct{} `cbor:",toarray"`
 	Code   model.StripeCode
+	Record *Partition
+}
+
+// verifyingPartition is the encoding of a Partition with a Verification, which format 6 introduced. Record has none.
+type verifyingPartition struct {
+	_      struct{} `cbor:",toarray"`
+	Since  model.Epoch
+	Nodes  []model.NodeID
 	Record *Partition
 }
 
@@ -46,6 +55,11 @@ func (p *Partition) MarshalCBOR() ([]byte, error) {
 		record.Code = model.StripeCode{}
 		return codec.Marshal(&slotPartition{Code: p.Code, Record: &record}), nil
 	}
+	if pending := p.Verification; pending != nil {
+		record := *p
+		record.Verification = nil
+		return codec.Marshal(&verifyingPartition{Since: pending.Since, Nodes: pending.Nodes, Record: &record}), nil
+	}
 	if p.LostBlobs != nil {
 		return codec.Marshal((*partitionWithLostBlobs)(p)), nil
 	}
@@ -71,6 +85,11 @@ func (p *Partition) UnmarshalCBOR(data []byte) error {
 		slot := slotPartition{Record: p}
 		err = codec.Unmarshal(data, &slot)
 		p.Code = slot.Code
+		return err
+	case len(data) > 0 && data[0] == verifyingPartitionHead:
+		verifying := verifyingPartition{Record: p}
+		err = codec.Unmarshal(data, &verifying)
+		p.Verification = &Verification{Since: verifying.Since, Nodes: verifying.Nodes}
 		return err
 	default:
 		return codec.Unmarshal(data, (*partitionWithLostBlobs)(p))

@@ -6,7 +6,7 @@ import "photostore/internal/cluster/model"
 // at every moment, and all of its owners acknowledge each write (invariant I1). A change of the count keeps that true:
 //
 //   - A lower count becomes N at once. The partitions then lose their surplus owners by ordinary moves, so a replaced
-//     owner keeps its copies until the others have confirmed (invariant I3).
+//     owner keeps its copies until the others have confirmed and read theirs (invariant I3, verification.go).
 //   - A higher count is only the target. The partitions gain owners by ordinary moves, and N rises when every one has
 //     that many verified copies.
 //

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/base/codec"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/ring/ringtest"
@@ -47,12 +48,47 @@ func TestSurplusOwnerStaysUntilTheOthersHaveConfirmed(t *testing.T) {
 	require.Equal(t, 2, lowered.GetReplicaCount())
 	require.Same(t, lowered, moveOwners(t, lowered, 1))
 	shrunk := moveOwners(t, lowered, 1, 2)
-	require.Equal(t, []model.NodeID{1, 2}, shrunk.GetPartition(0).ListHolders())
+	verified := verifyCopies(t, shrunk, shrunk.GetEpoch(), 1, 2)
+	require.Equal(t, []model.NodeID{1, 2}, verified.GetPartition(0).ListHolders())
 	require.Equal(t, shrunk.GetEpoch(), shrunk.GetPartition(0).ChangedEpoch)
 
 	waiting := moveOwners(t, restartNode(t, lowered, 1), 1, 2)
+	waiting = verifyCopies(t, waiting, waiting.GetEpoch(), 1, 2)
 	require.Equal(t, []model.NodeID{3}, waiting.GetPartition(0).FormerOwners)
 	require.Empty(t, confirmPartition(t, waiting, 1, waiting.GetEpoch()).GetPartition(0).FormerOwners)
+}
+
+func verifyCopies(t *testing.T, placementMap *ring.Map, epoch model.Epoch, nodes ...model.NodeID) *ring.Map {
+	for _, id := range nodes {
+		placementMap = ringtest.ApplyChange(t, placementMap, ring.Change{Confirm: &ring.Confirm{
+			Node: id, Incarnation: placementMap.GetNode(id).Incarnation,
+			Verifications: []ring.Confirmation{{Epoch: epoch}},
+		}})
+	}
+	return placementMap
+}
+
+func TestSurplusOwnerStaysUntilEveryOwnerHasReadItsCopies(t *testing.T) {
+	lowered := setReplicaCount(t, newOwnedMap(t), 2)
+	shrunk := moveOwners(t, lowered, 1, 2)
+	epoch := shrunk.GetEpoch()
+	require.Same(t, shrunk, verifyCopies(t, shrunk, epoch-1, 1, 2), "a reading from before the move does not count")
+	partial := verifyCopies(t, shrunk, epoch, 1)
+	require.Equal(t, []model.NodeID{3}, partial.GetPartition(0).FormerOwners)
+	var decoded ring.Partition
+	require.NoError(t, codec.Unmarshal(codec.Marshal(partial.GetPartition(0)), &decoded))
+	require.Equal(t, *partial.GetPartition(0), decoded)
+
+	swapped := moveOwners(t, partial, 1, 3)
+	swapped = confirmPartition(t, swapped, 3, swapped.GetEpoch())
+	require.Equal(t, []model.NodeID{2}, swapped.GetPartition(0).FormerOwners, "a returning owner has read nothing")
+	require.Empty(t, verifyCopies(t, swapped, epoch, 3).GetPartition(0).FormerOwners)
+	require.Nil(t, moveOwners(t, setReplicaCount(t, partial, 3), 1, 2, 3).GetPartition(0).Verification)
+
+	move := ring.Change{Moves: []ring.Move{ringtest.NewMove(lowered, 0, 1, 2)}}
+	replayed, err := lowered.Apply(&move, ring.Environment{Format: model.Format5})
+	require.NoError(t, err)
+	require.Empty(t, replayed.GetPartition(0).FormerOwners)
 }
 
 func TestReplicaCountIsRefusedWithItsCause(t *testing.T) {

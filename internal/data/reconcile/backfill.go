@@ -60,8 +60,12 @@ type backfillState struct {
 	queue                []*backfillTask
 	confirmations        []ring.Confirmation
 	partialConfirmations []ring.PartialConfirmation
+	verifications        []ring.Confirmation
 	confirmAt            time.Time
 	rateCap              diskqueue.RateCap
+	// surplusTasks has an element for each of the assignment's Verifications, of which unreadTaskCount are not done.
+	surplusTasks    []*surplusTask
+	unreadTaskCount int
 	// copyAt is the end of the delay after the last step.
 	copyAt time.Time
 	// peerRetryAt says until when a peer that failed is left out.
@@ -342,11 +346,16 @@ func (r *Reconciler) advanceBackfill(task *backfillTask, next *model.BlobID) {
 		task.retryAt = r.Clock().Add(task.backoff.Advance(minDelay, maxDelay))
 		task.from, task.firstFailure = *task.firstFailure, nil
 	default:
-		if len(b.confirmations) == 0 {
-			b.confirmAt = r.Clock().Add(maxConfirmationDelay)
-		}
+		b.scheduleConfirmation(r.Clock())
 		task.isDone, task.missingCounts = true, nil
 		b.confirmations = append(b.confirmations, ring.Confirmation{Partition: task.partition, Epoch: task.firstEpoch})
+	}
+}
+
+// scheduleConfirmation precedes an addition to confirmations or verifications.
+func (b *backfillState) scheduleConfirmation(now time.Time) {
+	if len(b.confirmations)+len(b.verifications) == 0 {
+		b.confirmAt = now.Add(maxConfirmationDelay)
 	}
 }
 
@@ -354,9 +363,9 @@ func (r *Reconciler) getConfirmationDueTime() time.Time {
 	switch b := &r.backfill; {
 	case len(b.partialConfirmations) > 0:
 		return dueNow
-	case len(b.confirmations) == 0:
+	case len(b.confirmations)+len(b.verifications) == 0:
 		return dueNever
-	case len(b.queue) == 0 || len(b.confirmations) >= maxConfirmationCount:
+	case len(b.queue)+b.unreadTaskCount == 0 || len(b.confirmations)+len(b.verifications) >= maxConfirmationCount:
 		return dueNow
 	default:
 		return b.confirmAt
@@ -375,12 +384,13 @@ func (r *Reconciler) confirmPartitions(ctx context.Context) error {
 		CopiedBytes: r.checkpoint.CopiedBytes,
 
 		PartialConfirmations: slices.Clip(b.partialConfirmations),
+		Verifications:        slices.Clip(b.verifications),
 	}
 	if _, err := r.Index.Commit(ctx, indexcmd.Command{MapChange: &ring.Change{Confirm: confirm}}); err != nil {
 		return fmt.Errorf("confirm %d partitions: %w", len(b.confirmations), err)
 	}
 	r.metrics.confirmedPartitions.Add(float64(len(b.confirmations)))
-	b.confirmations, b.partialConfirmations = nil, nil
+	b.confirmations, b.partialConfirmations, b.verifications = nil, nil, nil
 	return nil
 }
 

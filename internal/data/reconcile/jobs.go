@@ -32,6 +32,7 @@ func (r *Reconciler) listJobs() []job {
 		{"search for orphans", r.getOrphanSearchDueTime, r.searchForOrphans},
 		{"erase the retired disk", r.getRetirementDueTime, r.eraseRetiredDisk},
 		{"backfill", r.getBackfillDueTime, r.backfillPartitions},
+		{"verify the remaining copies", r.getSurplusDueTime, r.verifyRemainingCopies},
 		{"confirm partitions", r.getConfirmationDueTime, r.confirmPartitions},
 		{"encode stripes", r.getEncodingDueTime, r.encodeStripes},
 		{"save the checkpoint", r.getCheckpointDueTime, saveCheckpoint},

@@ -312,6 +312,7 @@ func (r *Reconciler) adoptEvents() {
 		r.areKeysErased = r.areKeysErased && !isNewLineage && previous.Node.Version == node.Version
 		r.planSkippedComparisons()
 		r.planBackfill()
+		r.planSurplusTasks()
 		r.collection.hasNewAssignment = true
 	}
 	maps.Copy(r.losses, received.corruptPartitions)
@@ -322,7 +323,7 @@ func (r *Reconciler) publishProgress() {
 	progress := Progress{
 		Epoch: r.assignment.Header.Epoch,
 		BacklogCount: len(r.backfill.queue) + len(r.backfill.confirmations) +
-			len(r.losses) + len(r.collection.dropping),
+			len(r.losses) + len(r.collection.dropping) + r.backfill.unreadTaskCount,
 		CopiedBytes: r.checkpoint.CopiedBytes, IsErasureSettled: r.isErasureSettled(),
 		Collection: r.describeCollection(),
 	}

@@ -208,6 +208,15 @@ func (d *dispatcher) selectPreferredClaims(pending pendingMove) []ring.Claim {
 		}
 	}
 	plannedIDs, planned := d.plan.GetOwners(partition.ID), d.listPlannedClaims(partition)
+	if len(partition.Owners) > len(planned) {
+		claims := d.replaceStoppedClaims(partition, planned)
+		if claims == nil {
+			return nil
+		} else if !slices.Equal(claims, planned) && d.reserveWindows(pending, claims) {
+			d.isOffPlan = true
+			return claims
+		}
+	}
 	isAvailable := true
 	for _, id := range plannedIDs {
 		isAvailable = isAvailable && (partition.FindOwner(id) != nil || d.placementMap.GetNode(id).CanStore())

@@ -137,7 +137,8 @@ func (d *failureDetector) followMap(next *ring.Map) {
 			if next.GetNode(id) == nil {
 				continue
 			}
-			if previous.GetAssignedPartition(before, id) == next.GetAssignedPartition(partition, id) {
+			if previous.GetAssignedPartition(before, id) == next.GetAssignedPartition(partition, id) &&
+				before.GetVerificationEpoch(id) == partition.GetVerificationEpoch(id) {
 				continue
 			}
 			d.assignmentEpochs[id] = next.GetEpoch()

@@ -196,7 +196,7 @@ func (f *fakeFleet) reconcileNode(node *fakeNode) {
 			delete(node.copies, partition)
 		}
 	}
-	confirm := &ring.Confirm{Node: self.ID, Incarnation: self.Incarnation}
+	confirm := &ring.Confirm{Node: self.ID, Incarnation: self.Incarnation, Verifications: node.assignment.Verifications}
 	mayCopy := true
 	for _, assigned := range node.assignment.Partitions {
 		if assigned.Duty != ring.DutyBackfill {
@@ -213,7 +213,7 @@ func (f *fakeFleet) reconcileNode(node *fakeNode) {
 				ring.Confirmation{Partition: assigned.Partition, Epoch: f.view.Map.GetEpoch()})
 		}
 	}
-	if len(confirm.Partitions) > 0 {
+	if len(confirm.Partitions)+len(confirm.Verifications) > 0 {
 		confirm.CopiedBytes = node.report.CopiedBytes
 		f.applyChange(ring.Change{Confirm: confirm})
 	}

@@ -12,10 +12,10 @@ import (
 )
 
 // isAwaitingReplicaCount reports whether the partition lacks copies for an increase of the replica count, or has an
-// owner too many after a decrease.
+// owner too many after a decrease, or a former one that waits for the verification of the others.
 func isAwaitingReplicaCount(placementMap *ring.Map, partition *ring.Partition) bool {
 	target := placementMap.GetTargetReplicaCount()
-	return len(partition.Owners) > target ||
+	return len(partition.Owners) > target || partition.Verification != nil ||
 		(target > placementMap.GetReplicaCount() && !placementMap.HasTargetCopies(partition))
 }
 
