@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
@@ -14,6 +16,7 @@ import (
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/controller"
 )
 
 type nodeCommand struct {
@@ -62,6 +65,8 @@ type nodeChange struct {
 	wait func(ctx context.Context, client *metaclient.Client, ids []model.NodeID, names []string) error
 	// message is the output on success without --json.
 	message string
+	// describeNode, unless nil, replaces message by one for each node. It runs after wait.
+	describeNode func(id model.NodeID) string
 }
 
 // changeNodes previews or commits the change. With --json it prints the nodes that still exist.
@@ -97,7 +102,7 @@ func (c *nodeChangeFlags) changeNodes(ctx context.Context, command nodeChange) e
 		}
 	}
 	if !c.JSON {
-		fmt.Printf("%s: %s\n", strings.Join(names, ", "), command.message)
+		fmt.Print(command.formatOutcome(placementMap, ids, names))
 		return nil
 	}
 	status, err := requestStatus(ctx, client)
@@ -105,6 +110,30 @@ func (c *nodeChangeFlags) changeNodes(ctx context.Context, command nodeChange) e
 		return err
 	}
 	return printJSON(selectNodes(status, ids))
+}
+
+// formatOutcome has one line for the nodes that share a message.
+func (c *nodeChange) formatOutcome(placementMap *ring.Map, ids []model.NodeID, names []string) (lines string) {
+	namesByMessage := map[string][]string{c.message: names}
+	if c.describeNode != nil {
+		clear(namesByMessage)
+		for _, id := range ids {
+			message := c.describeNode(id)
+			namesByMessage[message] = append(namesByMessage[message], placementMap.GetNode(id).Name)
+		}
+	}
+	for _, message := range slices.Sorted(maps.Keys(namesByMessage)) {
+		lines += fmt.Sprintf("%s: %s\n", strings.Join(slices.Compact(namesByMessage[message]), ", "), message)
+	}
+	return lines
+}
+
+// findNode returns the zero status for a node that has left the map.
+func findNode(status *statusapi.Status, id model.NodeID) statusapi.DataNodeStatus {
+	if nodes := selectNodes(status, []model.NodeID{id}); len(nodes) > 0 {
+		return nodes[0]
+	}
+	return statusapi.DataNodeStatus{}
 }
 
 func selectNodes(status *statusapi.Status, ids []model.NodeID) []statusapi.DataNodeStatus {
@@ -149,21 +178,59 @@ func (c *nodeRetireCommand) Run(ctx context.Context) error {
 		message:     "retiring; do not switch off yet. To follow the progress, repeat this command with --wait",
 	}
 	if c.Wait {
-		command.wait, command.message = waitForRetirement, "retired and safe to switch off"
+		waiter := &retirementWaiter{}
+		command.wait, command.describeNode = waiter.waitForRetirement, waiter.describeNode
 	}
 	return c.changeNodes(ctx, command)
 }
 
+// returnTimeout is how long a retirement waits for the erasure of a node that has gone down during the wait.
+const returnTimeout = 20 * time.Second
+
+// retirementWaiter follows one retirement.
+type retirementWaiter struct {
+	// status is the last one.
+	status *statusapi.Status
+	// seenAt is when each node was last seen running.
+	seenAt map[model.NodeID]time.Time
+}
+
+func (w *retirementWaiter) describeNode(id model.NodeID) string {
+	verdict, remedy := controller.DescribeRetiredNode(findNode(w.status, id))
+	return strings.TrimSuffix(verdict+"; "+remedy, "; ")
+}
+
+// awaitsReturn records status, and reports whether an unerased node may only have missed some heartbeats.
+func (w *retirementWaiter) awaitsReturn(status *statusapi.Status, ids []model.NodeID, now time.Time) (isAwaited bool) {
+	if w.status = status; w.seenAt == nil {
+		w.seenAt = map[model.NodeID]time.Time{}
+	}
+	for _, node := range selectNodes(status, ids) {
+		if node.Release != "" { // The status names it only for a node that is up.
+			w.seenAt[node.ID] = now
+		} else if !node.IsErased && node.DiskError == "" && now.Sub(w.seenAt[node.ID]) < returnTimeout {
+			isAwaited = true
+		}
+	}
+	return isAwaited
+}
+
 // waitForRetirement reports progress on standard error until the map shows the nodes as retired,
 // which it does only when other nodes have confirmed all their partitions. It outlasts elections.
-func waitForRetirement(ctx context.Context, client *metaclient.Client, ids []model.NodeID, names []string) error {
+func (w *retirementWaiter) waitForRetirement(
+	ctx context.Context, client *metaclient.Client, ids []model.NodeID, names []string,
+) error {
 	err := waitWithProgress(ctx,
 		func() (*statusapi.Status, error) { return requestStatus(ctx, client) },
 		func(status *statusapi.Status) (string, bool, error) {
 			if err := checkNamesUnchanged(status, ids, names); err != nil {
 				return "", false, err
 			}
-			return describeRetirement(status, ids)
+			progress, isDone, err := describeRetirement(status, ids)
+			if w.awaitsReturn(status, ids, time.Now()) && isDone {
+				return "all partitions are handed over; waiting for a node that has just gone down", false, nil
+			}
+			return progress, isDone, err
 		})
 	if err != nil {
 		return err

@@ -24,11 +24,12 @@ type nodeForgetCommand struct {
 }
 
 func (c *nodeForgetCommand) Run(ctx context.Context) error {
+	var status *statusapi.Status
 	return c.changeNodes(ctx, nodeChange{
 		selection:   c.nodeSelection,
 		buildChange: func(ids []model.NodeID) ring.Change { return ring.Change{Forget: ids} },
-		prepare: func(ctx context.Context, client *metaclient.Client, ids []model.NodeID) error {
-			status, err := waitForFailureDetection(ctx, client, func(*statusapi.Status) bool {
+		prepare: func(ctx context.Context, client *metaclient.Client, ids []model.NodeID) (err error) {
+			status, err = waitForFailureDetection(ctx, client, func(*statusapi.Status) bool {
 				placementMap, err := client.RefreshMap(ctx)
 				return err == nil && !slices.ContainsFunc(ids, func(id model.NodeID) bool {
 					node := placementMap.GetNode(id)
@@ -41,7 +42,11 @@ func (c *nodeForgetCommand) Run(ctx context.Context) error {
 			}
 			return err
 		},
-		message: "removed from the cluster",
+		describeNode: func(id model.NodeID) string {
+			return "removed from the cluster" + selectText(findNode(status, id).IsErased, "",
+				", but it has not reported an erasure, and check-erased no longer covers it; "+
+					"wipe or destroy its disk and SSD")
+		},
 	})
 }
 

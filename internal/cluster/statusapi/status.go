@@ -295,6 +295,10 @@ type DataNodeStatus struct {
 	IsStalled bool `json:"stalled"`
 	// IsErasing means that the node is retired, and is still erasing its blobs and data keys.
 	IsErasing bool `json:"erasing"`
+	// IsErased means that the node is retired, and has reported the end of that erasure to this leader. If a retired
+	// node has not and is not erasing, ErasureObstacle says why.
+	IsErased        bool   `json:"erased"`
+	ErasureObstacle string `json:"erasure_obstacle,omitempty"`
 	// NeedsSalvage means that the node deletes nothing, because no salvage has searched it since a restore.
 	NeedsSalvage bool `json:"needs_salvage"`
 	// VerificationAgeSeconds bounds the time since each of the node's copies was written or verified. It is zero

@@ -84,6 +84,10 @@ type NodeReport struct {
 	VerifiedSince int64 `cbor:"700,keyasint,omitempty"`
 	// NeedsErasure means that the node has yet to erase the blobs and data keys that a retired node may erase.
 	NeedsErasure bool `cbor:"65,keyasint,omitempty"`
+	// IsErased means that the node is retired, and that neither its disk nor its SSD has a blob, a frame or a data key.
+	// Otherwise ErasureObstacle, unless empty, is a failure that keeps a retired node from that.
+	IsErased        bool   `cbor:"66,keyasint,omitempty"`
+	ErasureObstacle string `cbor:"67,keyasint,omitempty"`
 }
 
 // HeartbeatReply answers a HeartbeatRequest. Its view is the leader's and is not linearizable.

@@ -89,13 +89,17 @@ type node struct {
 	// logFS has the log directory, and fails every request if that was unavailable at the start.
 	logFS              vfs.FS
 	lostLogDirectories []string
+	// formerLogErr is why one of lostLogDirectories may still hold uploads.
+	formerLogErr error
 	// uploadLossHandler is reconciler. A loss before that exists is found by its first comparison.
 	uploadLossHandler atomic.Pointer[reconcile.Reconciler]
 
 	// flash is nil without a cache.
 	flash       *flashcache.Cache
 	formerFlash formerFlash
-	membership  *Membership
+	// isFormerFlashErased is set when the start has erased every former cache.
+	isFormerFlashErased atomic.Bool
+	membership          *Membership
 	// heartbeatAnsweredAt is nil until a leader has answered.
 	heartbeatAnsweredAt atomic.Pointer[time.Time]
 	// heartbeatError is the outcome of the last heartbeat.

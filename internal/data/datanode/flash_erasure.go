@@ -159,7 +159,8 @@ func (f formerFlash) checkDamagedList() error {
 }
 
 func (n *node) eraseFormerFlash(ctx context.Context) {
-	if err := n.formerFlash.waitUntilErased(ctx); err != nil && ctx.Err() == nil {
+	err := n.formerFlash.waitUntilErased(ctx)
+	if n.isFormerFlashErased.Store(err == nil); err != nil && ctx.Err() == nil {
 		n.logger.Warn("cannot erase a former flash cache; the next start and check-erased try again", "error", err)
 	}
 }

@@ -36,6 +36,7 @@ func (n *node) sendHeartbeats(ctx context.Context) {
 		request := n.membership.BuildRequest()
 		n.addHealth(&request.Report)
 		n.tail.addReport(&request.Report)
+		n.addErasure(&request.Report)
 		request.IsAddressUnverified = !n.reachability.isVerified.Load()
 		sentAt := time.Now()
 		reply, err := metaclient.CallLeader(ctx, n.meta, wire.MethodHeartbeat, request)

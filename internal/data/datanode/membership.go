@@ -82,6 +82,7 @@ func (m *Membership) BuildRequest() *wire.HeartbeatRequest {
 		NeedsSalvage:   m.config.Reconciler.WillNeedSalvage(state.Lineage),
 		VerifiedSince:  m.config.Store.GetVerifiedSince(),
 		NeedsErasure:   !progress.IsErasureSettled && usage.Failure == nil,
+		IsErased:       progress.IsErased && usage.Blobs == 0,
 	}
 	if progress.Epoch != m.assignmentEpoch {
 		// The reconciler has not looked at the newest assignment yet.

@@ -321,7 +321,7 @@ func (s *tailServer) addReport(report *wire.NodeReport) {
 	if file.logDirectoryError != nil {
 		report.Tail.LogDirectoryError = file.logDirectoryError.Error()
 	}
-	report.NeedsErasure = report.NeedsErasure || (status.HasFrames && status.Failure == nil && report.DiskError == "")
+	report.NeedsErasure = report.NeedsErasure || (status.HasFrames && report.Tail.Error == "" && report.DiskError == "")
 }
 
 func findTailFailure(status logtail.Status) error {

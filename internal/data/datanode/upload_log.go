@@ -31,6 +31,7 @@ func (n *node) openUploadLog(config *Config) {
 		if err := n.drainFormerUploadLog(config, directory); err != nil {
 			n.logger.Warn("a former log directory may still hold uploads", "error", err)
 			n.store.RecordUnreadLog(err)
+			n.formerLogErr = err
 		}
 	}
 	if config.Log.Directory == "" {

@@ -71,6 +71,8 @@ type Progress struct {
 	BlockedCount int
 	// IsErasureSettled means that the node is retired, and has erased all that it may erase soon.
 	IsErasureSettled bool
+	// IsErased means that it has erased all its blobs and data keys.
+	IsErased bool
 	// Collection is for fsck, and is not sent to the leader.
 	Collection wire.CollectionProgress
 }
@@ -325,7 +327,7 @@ func (r *Reconciler) publishProgress() {
 		BacklogCount: len(r.backfill.queue) + len(r.backfill.confirmations) +
 			len(r.losses) + len(r.collection.dropping) + r.backfill.unreadTaskCount,
 		CopiedBytes: r.checkpoint.CopiedBytes, IsErasureSettled: r.isErasureSettled(),
-		Collection: r.describeCollection(),
+		IsErased: r.isErasureSettled() && r.areKeysErased, Collection: r.describeCollection(),
 	}
 	progress.Blockers, progress.BlockedCount = r.listBlockers()
 	r.metrics.sweptFloor.Set(float64(r.checkpoint.SweptFloor))

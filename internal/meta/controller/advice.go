@@ -149,7 +149,7 @@ type nodeDiagnosis struct {
 var conditionOrder = []string{
 	"failed", "repairing", "crash loop", "down", "maintenance",
 	"full", "blocked", "stalled", "slow", "upload log", "flash", "nearly full",
-	"dead", "retired",
+	"dead", "unerased", "retired",
 }
 
 func adviseOnDataNodes(status *statusapi.Status) (all []statusapi.Advice) {
@@ -217,7 +217,11 @@ func diagnoseDataNode(status *statusapi.Status, node statusapi.DataNodeStatus) n
 	case node.IsErasing:
 		return nodeDiagnosis{}
 	case node.State == "retired":
-		return diagnose("retired", "retired and safe to switch off", "stop it, then remove it", forgetCommand, false)
+		verdict, remedy := DescribeRetiredNode(node)
+		if node.IsErased {
+			return diagnose("retired", verdict, "stop it, then remove it", forgetCommand, false)
+		}
+		return diagnose("unerased", verdict, remedy+"; then remove it", forgetCommand, false)
 	case node.DiskError != "":
 		return diagnose("failed", "the disk has failed: "+node.DiskError,
 			"replace the disk and start the node on the empty directory", "", false)

@@ -47,6 +47,7 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 	}
 	for node := range s.placementMap.Nodes() {
 		described := c.describeNode(node, fleet.observations[node.ID])
+		describeErasure(&described, node, new(fleet.observations[node.ID].report), settings.CollectionEnabled)
 		clusterTime := now.Add(view.ClusterTimeOffset)
 		if node.IsInMaintenance(clusterTime) {
 			remaining := time.UnixMilli(node.MaintenanceUntil).Sub(clusterTime)
@@ -125,8 +126,6 @@ func (c *Controller) describeNode(node *ring.Node, seen observation) statusapi.D
 		described.Release = cmp.Or(report.Release, model.OldestServedRelease)
 		described.MonitorAddress = report.MonitorAddress
 	}
-	described.IsErasing = node.State == ring.NodeRetired && !node.Health.IsDown &&
-		(report.NeedsErasure || !described.IsUsageKnown)
 	if c.summary.plan != nil {
 		described.TargetVnodes = c.summary.plan.GetTarget(node.ID)
 	}
