@@ -59,6 +59,7 @@ func newTestCluster(t testing.TB) *testCluster {
 	c.setState(func(state *indexquery.State) {
 		*state = indexquery.State{
 			Format: model.NewestFormat, Cluster: 7, Lineage: 1, Index: 1, Floor: testFloor, Leader: address,
+			Members: []string{address},
 		}
 	})
 	c.config = Config{
