@@ -103,7 +103,7 @@ func (c *finishRestoreCommand) runSteps(
 ) (err error) {
 	if status.Settings.NeedsSalvage {
 		report.Dropped, err = runDropLost(ctx, client, salvage.DropOptions{
-			IgnoresUnreachableNodes: c.Force, RequiresReversibility: true,
+			IgnoresUnreachableNodes: c.Force, RequiresReversibility: true, WorkDirectory: c.WorkDir,
 			OnVersion: func(version fsck.LostVersion) error {
 				_, err := fmt.Fprintf(listing, "dropped\t%s\n", formatObjectName(version.Bucket, version.Object.Key))
 				return err

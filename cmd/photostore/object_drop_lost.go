@@ -59,7 +59,7 @@ func checkLockedLosses(report *salvage.DropReport) error {
 
 func writeRewrittenCount(output io.Writer, report *salvage.DropReport, isDryRun bool) {
 	if report.RewrittenCount > 0 {
-		fmt.Fprintf(output, "%s %d versions again whose bytes were in stripes that the index lacks.\n",
+		fmt.Fprintf(output, "%s %d versions again whose bytes were in stripes or later blobs that the index lacks.\n",
 			selectText(isDryRun, "Would store", "Stored"), report.RewrittenCount)
 	}
 }
