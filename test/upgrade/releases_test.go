@@ -61,7 +61,7 @@ func startOldClusterOfSize(t *testing.T, release oldRelease, dataNodeCount, rack
 		Arguments: map[string][]string{"gateway": {"--cache-size=0"}},
 	}
 	if release.format >= model.Format5 {
-		options.LogBytes = 32 << 20 // An object of several blobs nearly fills the upload log.
+		options.LogBytes = 32 << 20
 	}
 	cluster := harness.CreateCluster(t, options)
 	cluster.Dev.Executable = oldBinary
