@@ -9,7 +9,8 @@ took the remaining 135 MiB, and a majority of the members exited.
 
 **Fix.** From format 6, all of these share a budget of 16 MiB for each shortage. Markers that hide nothing stop at 4 MiB and the others at 12 MiB, so an operator can still add a key
 or a rule. A command that removes as many rows as it adds is never refused, so a removal works beside one destination that is down. No event is dropped for space.
-Lifecycle rules add no markers meanwhile, the record of destroyed versions is cut to 16 MiB, and a snapshot must leave half of the reserve free.
+Lifecycle rules add no markers meanwhile, the record of destroyed versions is cut to 16 MiB, and a snapshot must leave half of the reserve free, or its own size if that is less.
+The first version demanded that half for any snapshot. An independent test of the fix showed a member that refused one of 33 KB for ever.
 
 **Options that failed.** Refusing every marker keeps an owner from hiding a photo. Allowing one marker for each object can still double the index. Requiring the whole reserve for a
 snapshot makes a member of a full group impossible to replace with an equal disk.

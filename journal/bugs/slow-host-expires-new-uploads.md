@@ -13,7 +13,7 @@ members assumed that it is a third witness, but it may share a host with either 
 - A leader is synchronized only when it has reached the later reading too. While two readings differ by more than 15 minutes, no gateway decides between them.
   Every member remembers the last agreement of its polls on its monotonic clock, and that decides. Without one, writes get 503.
 - The index records an age limit for each timestamp that is more than 15 minutes behind a member of the last majority. The age of such a version grows with the uptime alone.
-  This does not depend on the leader's choice, so it also covers a cluster whose machines were all suspended, where the monotonic clocks are slow as well.
+  This does not depend on the leader's choice, so it also covers a cluster whose machines were all suspended, from the leader's first reading after the suspension.
 - Lifecycle rules pause while the cluster time is behind the later reading, by the leader's present poll. They had looked at the earlier reading, and in a new term at that of
   the previous term, so a rule's own delete marker could be dated early.
 
@@ -21,6 +21,9 @@ Transitions use the same ages. Object Lock was not affected, because a retention
 
 **Options that failed.** Dating a disputed write by the later reading lets one fast clock date all later writes in the future. Refusing every write during a dispute makes one
 unnoticed wrong clock and one crash an outage. A limit for every log entry covered the uploads just before each ordinary stop, and made them late.
+
+**Still open.** An independent test of this fix showed that the uploads of up to 2 s between a suspension and that reading get no limit. The index cannot tell them from uploads just before a stop or
+a forward step of all clocks, which is the last of the options above. A limit that depends on whether a voter disagrees at the next reading has not been tried.
 
 **Cost.** A start with one node down and another more than 15 minutes wrong refuses writes. Lifecycle rules pause during such a dispute. A disputed version expires late by
 the cluster's later stops. The limits need format 6.

@@ -85,3 +85,21 @@ func TestLowestLogIndexIgnoresTheDates(t *testing.T) {
 	require.NoError(t, os.Remove(manifestPath))
 	requireLowest(files[0], 0)
 }
+
+const testClockError = 30 * 24 * 3600 * 1000
+
+func TestChainThatBeganBeforeABackwardStepCoversTheTimesAfterIt(t *testing.T) {
+	f := newFixture(t, 7)
+	f.writer.StartedAt = getTestTime(testClockError)
+	f.runSeconds(4)
+	f.requireRestoredIndex(5, getTestTime(2000))
+}
+
+func TestBackwardStepEndsTheSegment(t *testing.T) {
+	f := newFixture(t, 7)
+	f.followerClockError = testClockError
+	f.runSeconds(1)
+	f.followerClockError = 0
+	f.runSeconds(1)
+	require.Len(t, loadChain(f.directory, 1).segmentStarts, 2)
+}

@@ -222,8 +222,11 @@ func loadChains(archiveDirectory string) (chains []*chain, err error) {
 			loaded.chainRecord = chainRecord{
 				StartedAt: time.Now(), UpdatedAt: storedAt, Group: end.Group, EndTerm: end.Term, EndIndex: end.Index,
 			}
-			if len(loaded.checkpoints) > 0 {
-				loaded.StartedAt = loaded.checkpoints[0].createdAt
+		}
+		// The record may also be from before `clock set` moved the cluster time back.
+		for _, stored := range loaded.checkpoints {
+			if stored.createdAt.Before(loaded.StartedAt) {
+				loaded.StartedAt = stored.createdAt
 			}
 		}
 		chains = append(chains, loaded)

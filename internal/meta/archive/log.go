@@ -57,7 +57,8 @@ type logWriter struct {
 
 // appendPage durably adds page, which has entries. After an error the writer must not be used again.
 func (w *logWriter) appendPage(page changelog.Page, now time.Time, maxAge time.Duration) error {
-	if w.segment == nil || w.segmentBytes >= maxSegmentBytes || now.Sub(w.segmentCreatedAt) >= maxAge {
+	// now is the cluster time, which `clock set` can move back.
+	if w.segment == nil || w.segmentBytes >= maxSegmentBytes || now.Sub(w.segmentCreatedAt).Abs() >= maxAge {
 		if err := w.startSegment(now); err != nil {
 			return err
 		}

@@ -238,13 +238,21 @@ func TestFetchThatDoesNotFitWritesNothing(t *testing.T) {
 func TestFetchLeavesItsSpareBytesFree(t *testing.T) {
 	server, disk := startTestServer(t), vfs.NewMem()
 	receiver := server.newReceiver(disk)
-	receiver.SpareBytes = 1 << 30
 	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 30})
-	_, err := receiver.Fetch(t.Context(), server.address, "staged")
-	require.Equal(t, model.CodeDiskFull, model.CodeOf(err))
-	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 2 << 30})
-	_, err = receiver.Fetch(t.Context(), server.address, "staged")
+	_, err := receiver.Fetch(t.Context(), server.address, "measured")
 	require.NoError(t, err)
+	size := server.readBytes.Load()
+	for index, test := range []struct {
+		spareBytes, freeBytes int64
+		isRefused             bool
+	}{
+		{1000, size + 999, true}, {1000, size + 1000, false}, {1 << 30, 2*size - 1, true}, {1 << 30, 2 * size, false},
+	} {
+		receiver.SpareBytes = test.spareBytes
+		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: uint64(test.freeBytes)})
+		_, err := receiver.Fetch(t.Context(), server.address, fmt.Sprint("staged-", index))
+		require.Equal(t, test.isRefused, model.CodeOf(err) == model.CodeDiskFull, "%+v: %v", test, err)
+	}
 }
 
 func TestFetchDiscardsACopyWithACorruptFile(t *testing.T) {

@@ -102,12 +102,14 @@ func listMissingFiles(fileSystem vfs.FS, directory string, files []wire.Checkpoi
 }
 
 // checkFreeSpace refuses a copy that would fill the disk under the log and the old index, which need spareBytes.
+// A copy that is smaller than those needs only its own size again, for its compaction.
 func checkFreeSpace(fileSystem vfs.FS, directory string, files []wire.CheckpointFile, spareBytes int64) error {
 	usage, err := fileSystem.GetDiskUsage(directory)
 	if err != nil {
 		return err
 	}
-	if neededBytes := sumSizes(files) + spareBytes; len(files) > 0 && neededBytes > int64(usage.AvailBytes) {
+	size := sumSizes(files)
+	if neededBytes := size + min(spareBytes, size); neededBytes > int64(usage.AvailBytes) {
 		return model.Errorf(model.CodeDiskFull, "the copy needs %d more bytes in %s, and %d are free",
 			neededBytes, directory, usage.AvailBytes)
 	}

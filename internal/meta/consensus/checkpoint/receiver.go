@@ -39,7 +39,7 @@ type Receiver struct {
 	RefreshInterval time.Duration
 	// PrefersRecordedSource makes Fetch continue a large transfer from its own source, whichever address it is given.
 	PrefersRecordedSource bool
-	// SpareBytes is the space that must remain free after a copy.
+	// SpareBytes is the space that must remain free after a copy, up to the size of that copy.
 	SpareBytes int64
 	// Logger, if set, receives the progress of Fetch.
 	Logger *slog.Logger
