@@ -57,6 +57,8 @@ because a node does not answer, a corrupt copy exists or collection is off.
 
 ## Rare limits that follow from the design
 
+Three of these can be fixed, and now count as [known issues](../README.md#known-issues): the replaced disk, the overwrites and the empty data node.
+
 | Limit | Reason | What to do |
 |---|---|---|
 | While the disk of a gateway's spool stalls, slow transfers wait and new ones can get 503 | Their bytes exceed the memory budget, and have no other storage | Put [`--spool-dir`](../docs/gateways.md) on a healthy local disk |

@@ -121,7 +121,7 @@ Only the generators and gateways of the two other zones ran, at their full rate.
 | Power loss | **1,220,323**, of which 1,015,234 were GETs | 4,620; 6,029 | |
 
 The power loss failed requests for 8 s, and the zone's return for 8 s more. The new leader was elected after 0.2 s, but a majority confirmed it only 3.9 s later, and the gateways answered `SlowDown` meanwhile.
-We infer that one of the three remaining members, which were all needed, was behind. The cause is not confirmed, and the failures at the return were not analysed. This is a [known issue](../docs/known-issues.md).
+We infer that one of the three remaining members, which were all needed, was behind. The cause is not confirmed, and the failures at the return were not analysed. This is a [known issue](../README.md#known-issues).
 
 ### Every machine loses power
 

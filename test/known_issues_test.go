@@ -2,7 +2,9 @@ package test
 
 import (
 	"os"
+	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,12 +26,20 @@ func TestKnownIssuesListExactlyTheExpectedFailures(t *testing.T) {
 			testNames = append(testNames, string(match[1]))
 		}
 	}
-	for line := range strings.Lines(string(readFile(t, repository, "docs/known-issues.md"))) {
+	// The list names the subtests of TestKnownBugScenarios.
+	testNames = slices.DeleteFunc(testNames, func(name string) bool { return name == "Scenarios" })
+	for _, name := range listFiles(t, repository, ".py", "test/knownbug/scenarios") {
+		testNames = append(testNames, strings.TrimSuffix(path.Base(name), ".py"))
+	}
+
+	_, section, _ := strings.Cut(string(readFile(t, repository, "README.md")), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	for line := range strings.Lines(section) {
 		if cells := strings.Split(line, "|"); len(cells) > 2 {
 			for _, match := range codeSpanPattern.FindAllStringSubmatch(cells[len(cells)-2], -1) {
 				listedNames = append(listedNames, match[1])
 			}
 		}
 	}
-	require.ElementsMatch(t, testNames, listedNames, "A has the TestKnownBug tests, and B the rows of known-issues.md")
+	require.ElementsMatch(t, testNames, listedNames, "A has the expected failures, and B the known issues of README.md")
 }

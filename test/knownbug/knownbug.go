@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of the bugs that docs/known-issues.md lists.
+// Package knownbug marks the tests of the bugs that README.md lists as known issues.
 package knownbug
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func ExpectFailure(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatal("the known bug did not show: make this a regular test, and remove it from docs/known-issues.md")
+		t.Fatal("the known bug did not show: make this a regular test, and remove it from README.md")
 	}
 	t.Skipf("expected failure: %v", violation)
 }

@@ -1,0 +1,123 @@
+package knownbug_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
+	"photostore/test/knownbug"
+)
+
+const scenariosVariable = "PHOTOSTORE_TEST_KNOWN_BUGS"
+
+// scenarios lists the scripts in the directory of that name.
+var scenarios = []struct {
+	name string
+	// runsAlone is set for a script that measures latency or takes 16 GB of disk space.
+	runsAlone bool
+}{
+	{name: "accept_loss_drops_intact_log"},
+	{name: "bucket_change_blocks_reads"},
+	{name: "bucket_listing_flood"},
+	{name: "bulk_deletes_open_log_gap"},
+	{name: "check_stop_ignores_maintenance"},
+	{name: "check_stop_ignores_members"},
+	{name: "corrupt_checkpoint_stays"},
+	{name: "delete_under_large_object", runsAlone: true},
+	{name: "downloads_of_large_object", runsAlone: true},
+	{name: "dry_run_under_load"},
+	{name: "empty_cluster_tolerates_failures"},
+	{name: "fast_client_clock_revives_object"},
+	{name: "former_member_hides_leader"},
+	{name: "former_member_stops_gateways"},
+	{name: "held_attempt_follows_its_retry"},
+	{name: "held_body_revives_object"},
+	{name: "index_has_readable_secrets"},
+	{name: "large_frames_exceed_log_size"},
+	{name: "lifecycle_rules_exceed_memory"},
+	{name: "lost_log_nodes_stop_changes"},
+	{name: "medium_error_in_tail_file"},
+	{name: "moved_tail_exceeds_log_size"},
+	{name: "new_member_leaves_log_gap"},
+	{name: "nginx_selects_isolated_gateway"},
+	{name: "nginx_waits_for_paused_gateway"},
+	{name: "old_group_blocks_restore"},
+	{name: "overtaken_upload_is_refused"},
+	{name: "prompt_upload_counts_as_late"},
+	{name: "recovery_log_fills_small_disks"},
+	{name: "replaced_ssds_block_cold_start"},
+	{name: "restore_with_four_replicas"},
+	{name: "restore_without_write_quorum"},
+	{name: "retransmitted_write"},
+	{name: "retry_with_earlier_date"},
+	{name: "starved_leader_keeps_role", runsAlone: true},
+	{name: "status_reports_blocked_moves"},
+	{name: "status_understates_log_quorum"},
+	{name: "stuck_member_counts_as_safe"},
+	{name: "upload_listing_flood"},
+	{name: "wrong_cluster_id_looks_like_outage"},
+}
+
+func TestKnownBugScenarios(t *testing.T) {
+	if os.Getenv(scenariosVariable) == "" {
+		t.Skip("set " + scenariosVariable + "=1 to run the scenarios, whose needs test/README.md lists")
+	}
+	for _, scenario := range scenarios {
+		t.Run(scenario.name, func(t *testing.T) {
+			if !scenario.runsAlone {
+				t.Parallel()
+			}
+			knownbug.ExpectFailure(t, runScenario(t, scenario.name))
+		})
+	}
+}
+
+func TestEveryScriptIsAScenario(t *testing.T) {
+	var listedPaths []string
+	for _, scenario := range scenarios {
+		listedPaths = append(listedPaths, getScriptPath(scenario.name))
+	}
+	paths, err := filepath.Glob(getScriptPath("*"))
+	require.NoError(t, err)
+	require.ElementsMatch(t, paths, listedPaths)
+}
+
+func getScriptPath(name string) string { return filepath.Join("scenarios", name+".py") }
+
+// runScenario returns the violation that the script reports, or nil. It fails the test if the script reaches no result.
+func runScenario(t *testing.T, name string) error {
+	harness.ReserveProcessors(t)
+	python, err := exec.LookPath("python3")
+	require.NoError(t, err)
+	command := harness.NewCommand(t, []string{
+		"PHOTOSTORE=" + harness.GetBinary(t),
+		fmt.Sprint("BASE_PORT=", harness.ReservePorts(t)),
+		"PYTHONPATH=support",
+		"PYTHONDONTWRITEBYTECODE=1",
+		"NODE_PATH=" + filepath.Join(python, "../../lib/node_modules"), // .ci/install-clients puts both in one tree.
+	}, python, getScriptPath(name))
+	// After SIGTERM, the script stops its nodes and removes its mounts.
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.SysProcAttr.Pdeathsig = syscall.SIGTERM
+	command.WaitDelay = harness.Timeout
+
+	result := harness.RunCommand(t, command)
+	t.Log(result.Stdout, result.Stderr)
+	output := strings.TrimSpace(result.Stdout)
+	lastLine := output[strings.LastIndex(output, "\n")+1:]
+	if message, bugShows := strings.CutPrefix(lastLine, "BUG: "); bugShows && result.ExitCode == 1 {
+		return errors.New(message)
+	}
+	if !strings.HasPrefix(lastLine, "OK: ") || result.ExitCode != 0 {
+		t.Fatalf("the scenario could not run: it exited with %d after the line %q", result.ExitCode, lastLine)
+	}
+	return nil
+}
