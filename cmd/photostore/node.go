@@ -88,6 +88,13 @@ func (c *nodeChangeFlags) changeNodes(ctx context.Context, command nodeChange) e
 	if c.DryRun {
 		return c.previewChange(ctx, client, &change)
 	}
+	// Only the leader's preview knows whether the remaining failure domains suffice for the stripes.
+	isActive := func(id model.NodeID) bool { return placementMap.GetNode(id).State == ring.NodeActive }
+	if placementMap.GetGroupCount() > 0 && slices.ContainsFunc(change.Retire, isActive) {
+		if _, err := metaclient.CallLeader(ctx, client, wire.MethodPreviewChange, &change); err != nil {
+			return err
+		}
+	}
 	if command.prepare != nil {
 		if err := command.prepare(ctx, client, ids); err != nil {
 			return err

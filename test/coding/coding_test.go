@@ -22,6 +22,7 @@ func TestCodedObjects(t *testing.T) {
 		run  func()
 	}{
 		{"transition", c.checkTransition},
+		{"retirement of too many hosts", c.checkRefusedRetirement},
 		{"loss of a zone and a host", c.checkLossOfZoneAndHost},
 		{"exact restore", c.checkExactRestore},
 		{"re-encryption and deletes", c.checkReencryptionAndDeletes},
@@ -51,6 +52,15 @@ func (c *codedCluster) checkTransition() {
 	require.Len(c.t, location.Nodes, 5+location.WeakestStripe.RequiredFragmentCount)
 	require.Contains(c.t, c.Run("object", "locate", "photos", formatPhotoKey(0)), "intact (own fragment)")
 	require.Nil(c.t, c.locateObject("photo-thumbnail").Blobs[0].Stripe)
+}
+
+// Seven nodes suffice for the loss of any two, but no code on them survives a zone and a host.
+func (c *codedCluster) checkRefusedRetirement() {
+	result := c.TryRun("node", "retire", "data-1", "data-2", "data-3", "data-4", "data-5")
+	require.Contains(c.t, result.Stderr, "7+5 would not survive the loss of a zone and one more host")
+	for _, node := range c.GetStatus().DataNodes {
+		require.False(c.t, node.IsRetiring, node.Name)
+	}
 }
 
 func (c *codedCluster) checkLossOfZoneAndHost() {
