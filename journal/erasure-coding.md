@@ -90,7 +90,7 @@ and a zone if there are two, and a zone and a host if there are three. It takes 
 | Three zones with at least four hosts each | 7+5 | 1.81 |
 | Three zones with three hosts each | 5+4 | 1.89 |
 | Two zones | 6+6 | 2.07 |
-| One zone with ten racks, or with ten hosts and no rack labels | 7+3 | 1.54 |
+| One zone with at least eleven nodes, in ten racks or on ten hosts without rack labels | 7+3 | 1.54 |
 | One zone with seven racks | 5+2 | 1.52 |
 | Three racks, three hosts, or fewer than seven nodes | None, and the status gives the reason | 3 |
 
