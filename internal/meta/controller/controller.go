@@ -173,6 +173,9 @@ func (c *Controller) listPlannedMoves(now time.Time, view View, fleet fleetRepor
 	lastKind := moveRebalance
 	if view.Settings.BackgroundPaused || (fleet.blobCount > 0 && now.Before(c.rebalanceAt)) {
 		lastKind = moveRestore
+	} else if c.summary.deferredVnodes > 0 {
+		// The few partitions with a substitute take all uploads. That drift is corrected once, after the outage.
+		lastKind = moveRetire
 	}
 	dispatch := newDispatcher(c.summary, fleet, c.progress, view.ReadUsage())
 	if now.Sub(c.returnedAt).Abs() < StepInterval {

@@ -234,6 +234,9 @@ func (d *dispatcher) selectPreferredClaims(pending pendingMove) []ring.Claim {
 		}
 		claims := listCurrentClaims(d.placementMap, partition)
 		overlapLimit := max(d.countOverlaps(claims), d.countOverlaps(planned))
+		if d.deferredVnodes > 0 && owner.SubstituteFor == 0 && d.placementMap.GetNode(owner.Node).IsMember() {
+			overlapLimit = d.countOverlaps(claims) - 1 // A step that only rebalances waits like any such move.
+		}
 		claims[position] = planned[position]
 		if d.countOverlaps(claims) <= overlapLimit && d.reserveMove(pending, claims) {
 			return claims
