@@ -114,7 +114,8 @@ func (c *backupCommand) writeSingleBackup(
 	}
 	directory := c.Directory
 	if c.Keep > 0 {
-		directory, err = writeBackupSeries(c.Directory, int(c.Keep), writer.Clock.ReadTime(), writeBackup)
+		clockReadings := []time.Time{time.Now(), writer.Clock.ReadTime()}
+		directory, err = writeBackupSeries(c.Directory, int(c.Keep), clockReadings, writeBackup)
 	} else {
 		err = writeBackup(directory)
 	}

@@ -23,9 +23,10 @@ const (
 // writeBackupSeries adds a backup to the series in parentDirectory, and returns its directory. Only
 // once it is durable are the backups beyond the newest keepCount removed. Other files stay.
 func writeBackupSeries(
-	parentDirectory string, keepCount int, now time.Time, write func(directory string) error,
+	parentDirectory string, keepCount int, clockReadings []time.Time, write func(directory string) error,
 ) (string, error) {
-	name := now.UTC().Format(backupNameLayout)
+	// A name in the future would never be removed.
+	name := slices.MinFunc(clockReadings, time.Time.Compare).UTC().Format(backupNameLayout)
 	directory := filepath.Join(parentDirectory, name)
 	if err := write(directory + partialSuffix); err != nil {
 		return "", errors.Join(err, os.RemoveAll(directory+partialSuffix))

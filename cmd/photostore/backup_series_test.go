@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,12 @@ import (
 func TestBackupSeriesRemovesOldBackupsOnlyAfterASuccess(t *testing.T) {
 	parent := t.TempDir()
 	writeBackup := func(day int, failure error) error {
-		_, err := writeBackupSeries(parent, 2, time.Date(2030, 1, day, 0, 0, 0, 0, time.UTC),
+		// Each of the two clocks is a month fast on one day.
+		clockReadings := slices.Repeat([]time.Time{time.Date(2030, 1, day, 0, 0, 0, 0, time.UTC)}, 2)
+		if day <= len(clockReadings) {
+			clockReadings[day-1] = clockReadings[day-1].AddDate(0, 1, 0)
+		}
+		_, err := writeBackupSeries(parent, 2, clockReadings,
 			func(directory string) error {
 				return errors.Join(os.Mkdir(directory, 0o700), failure)
 			})
