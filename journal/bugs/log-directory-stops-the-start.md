@@ -17,9 +17,12 @@ The check of `/etc/fstab` took a directory that is mounted on itself for the SSD
 A change first rewrites the disk's record, so that no file moves on a disk that could not record it. A read-only disk thus also serves the uploads in its former log directory.
 The tail's files count as the node's own in a directory without `owner`. `CheckMounted` reads `/proc/self/mountinfo`, which shows a mount on itself. That also corrects the checks of former directories before an erasure is certified.
 
+An independent test of this fix found two faults in it. `check-erased` passed while a new disk ran beside the former disk's uploads, which the exit had prevented, so that node now refuses to certify an erasure.
+And a directory that `/etc/fstab` itself mounts on itself counted as unmounted, so such entries are ignored.
+
 **Cost.** A wrong `--log-dir` no longer stops the node. It shows in the log, and in the status while the node runs without a log directory.
 If the record fails after the files have moved, the node has lost its part of the recovery log, as with a replaced SSD.
 
 **Option that was rejected.** Emptying the directory of another disk would let a replaced disk use its SSD at once, and would destroy the uploads of a disk that has only changed its mount point.
 
-**Tests.** `logdir_test.go` in `internal/data/logdir`, `TestNewDiskServesBesideTheLogDirectoryOfTheFormerOne` in `internal/data/datanode`, and `TestDirectoryOnAMissingMountIsRefused` in `internal/base/nodedir`.
+**Tests.** `logdir_test.go` in `internal/data/logdir`, `log_directory_test.go` in `internal/data/datanode`, and `TestDirectoryOnAMissingMountIsRefused` in `internal/base/nodedir`.

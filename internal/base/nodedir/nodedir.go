@@ -84,12 +84,13 @@ func checkMountTables(path, configured string, active []*procfs.MountInfo) error
 	return nil
 }
 
-// listMountPoints returns the mount points in a table of the format of fstab(5).
+// listMountPoints returns the mount points in a table of the format of fstab(5), other than mounts on themselves.
 func listMountPoints(table string) []string {
 	var points []string
 	for line := range strings.Lines(table) {
 		fields := strings.Fields(line)
-		if len(fields) >= 2 && !strings.HasPrefix(fields[0], "#") && filepath.IsAbs(fields[1]) {
+		if len(fields) >= 2 && !strings.HasPrefix(fields[0], "#") && filepath.IsAbs(fields[1]) &&
+			filepath.Clean(fields[0]) != filepath.Clean(fields[1]) {
 			points = append(points, filepath.Clean(pathUnescaper.Replace(fields[1])))
 		}
 	}

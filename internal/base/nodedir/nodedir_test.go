@@ -19,6 +19,7 @@ UUID=0 / ext4 defaults 0 1
 UUID=1 ROOT/disk1 xfs nofail 0 2
 UUID=2	ROOT/disk\0402/ xfs nofail 0 2
 #UUID=3 ROOT/disk3 xfs nofail 0 2
+ROOT/disk3 ROOT/disk3 none bind 0 0
 /swapfile none swap sw 0 0
 `, "ROOT", root)
 	active := []*procfs.MountInfo{

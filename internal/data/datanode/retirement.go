@@ -11,13 +11,15 @@ func (n *node) addErasure(report *wire.NodeReport) {
 }
 
 func (n *node) findErasureObstacle(report *wire.NodeReport) string {
-	switch {
+	switch foreignErr := n.logDirectory.CheckNoForeignFiles(); {
 	case report.DiskError != "":
 		return report.DiskError
 	case report.UploadLog != nil && report.UploadLog.Error != "" && n.logDirectory.Path != "":
 		return "its upload log has failed: " + report.UploadLog.Error
 	case report.Tail.Error+report.Tail.LogDirectoryError != "":
 		return "its part of the recovery log has failed: " + report.Tail.Error + report.Tail.LogDirectoryError
+	case foreignErr != nil:
+		return foreignErr.Error()
 	case n.formerLogErr != nil:
 		return n.formerLogErr.Error()
 	case report.Flash != nil && report.Flash.Error != "":

@@ -78,6 +78,9 @@ func (n *node) drainFormerUploadLog(config *Config, directory string) error {
 
 // waitUntilUploadLogsAreErased removes nothing from a lost directory, which may hold a blob's last copy.
 func (n *node) waitUntilUploadLogsAreErased(ctx context.Context) error {
+	if err := n.logDirectory.CheckNoForeignFiles(); err != nil {
+		return err
+	}
 	for _, directory := range n.lostLogDirectories {
 		hasFiles, err := uploadlog.HasFiles(vfs.Default, directory, n.registration.Disk)
 		if err = cmp.Or(err, nodedir.CheckMounted(directory)); err != nil {

@@ -83,6 +83,15 @@ type Directory struct {
 	lock      io.Closer
 }
 
+// CheckNoForeignFiles returns an error if the node runs without Options.Path because that holds the files of another
+// disk, usually the one that this disk has replaced. No node erases those.
+func (d *Directory) CheckNoForeignFiles() error {
+	if d.Path == "" && errors.Is(d.Deviation, errForeign) {
+		return fmt.Errorf("the uploads of another disk may remain: %w", d.Deviation)
+	}
+	return nil
+}
+
 // Close releases the lock.
 func (d *Directory) Close() error {
 	if d.lock == nil {
