@@ -51,5 +51,6 @@ with Cluster("--data-nodes", "9", "--gateways", "1", "--partitions", "128", "--l
     time.sleep(3)
     object_count = sum(page["KeyCount"] for page in client.get_paginator("list_objects_v2").paginate(Bucket="photos"))
     is_key_valid = key_id in cluster.run("key", "list", check=True).stdout
-    report_result(object_count == 0, f"the index has {object_count} of {put_count} objects, and the access key that was revoked "
-                              f"before the first of them is valid={is_key_valid}")
+    report_result(object_count == 0,
+                  f"the index has {object_count} of {put_count} objects, and the access key that was revoked "
+                  f"before the first of them is valid={is_key_valid}")

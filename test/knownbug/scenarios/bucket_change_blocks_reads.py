@@ -36,4 +36,5 @@ with Cluster("--data-nodes", "3", "--partitions", "64", "--gateways", "1") as cl
     time.sleep(3)
     print("GET after the return of data-1:", get_error(client.get_object, Bucket="photos", Key="photo") or "200")
     failed_reads = [name for name, error in errors.items() if error]
-    report_result(bool(failed_reads), f"with one live replica and an unchanged bucket, the failed reads are {failed_reads}")
+    report_result(bool(failed_reads),
+                  f"with one live replica and an unchanged bucket, the failed reads are {failed_reads}")

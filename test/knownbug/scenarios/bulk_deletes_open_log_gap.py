@@ -47,4 +47,4 @@ with Cluster("--data-nodes=4", "--gateways=1", "--log-size=1GiB") as cluster:
     print("restore:", result.stdout.strip() or result.stderr.strip()[-400:])
     outcome = time_request(Connection(cluster), "GET", "/photos/last")
     report_result(result.returncode != 0 or not outcome.startswith("2xx"),
-           f"restore exited with {result.returncode}, and the GET of the acknowledged object got {outcome[:3]}")
+                  f"restore exited with {result.returncode}, and the GET of the acknowledged object got {outcome[:3]}")

@@ -18,4 +18,5 @@ with ZonedDeployment() as deployment:
     deployment.stop("data-4")
     time.sleep(25)
     state = next(node["state"] for node in deployment.get_status()["data_nodes"] if node["name"] == "data-4")
-    report_result("Repair starts after 10s" in output and state != "dead", f"25 s after the stop, data-4 is {state}; check-stop printed {output!r}")
+    report_result("Repair starts after 10s" in output and state != "dead",
+                  f"25 s after the stop, data-4 is {state}; check-stop printed {output!r}")

@@ -50,5 +50,7 @@ with Cluster("--data-nodes", "9", "--gateways", "1", "--partitions", "128") as c
     fsck_status = cluster.run_logged("fsck", "--deep").returncode
     cluster.replace_disks(*MEMBERS)
     restore_status = cluster.run_logged("restore").returncode
-    report_result(restore_status != 0, f"after {new_checkpoint_count} new checkpoints, the status said recoverable={is_recoverable}, fsck --deep exited with {fsck_status}, "
-                                f"and restore then exited with {restore_status}")
+    report_result(restore_status != 0,
+                  f"after {new_checkpoint_count} new checkpoints, the status said recoverable={is_recoverable}, "
+                  f"fsck --deep exited with {fsck_status}, "
+                  f"and restore then exited with {restore_status}")

@@ -51,7 +51,8 @@ def delete_versions(key: str) -> tuple[bool, str]:
         client.start()
     objects = "".join(f"<Object><Key>{key}</Key><VersionId>{version}</VersionId></Object>" for version in versions[key])
     (earlier_cpu_seconds, _), start_time = get_member_usage(), time.monotonic()
-    status, body = Connection(cluster, timeout=100).send_request("POST", "/videos", {"delete": ""}, f"<Delete>{objects}</Delete>".encode())
+    connection = Connection(cluster, timeout=100)
+    status, body = connection.send_request("POST", "/videos", {"delete": ""}, f"<Delete>{objects}</Delete>".encode())
     duration = time.monotonic() - start_time
     time.sleep(2)
     is_stopped.set()

@@ -30,7 +30,8 @@ def start_download(key: str, client_index: int) -> socket.socket:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)  # With the segments of loopback, the kernel buffers megabytes.
     connection.settimeout(30)
     connection.connect((host, int(port)))
-    connection.sendall((f"GET {target} HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in headers.items()) + "\r\n").encode())
+    header_text = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    connection.sendall(f"GET {target} HTTP/1.1\r\n{header_text}\r\n".encode())
     connection.setblocking(False)
     return connection
 

@@ -31,5 +31,6 @@ with Cluster("--data-nodes", "3", "--gateways", "1", "--log-size", "16MiB") as c
     load.kill()
     command.wait(60)
     print((cluster.root / "restore.log").read_text())
-    report_result(loaded_status != 0, f"the dry run took {idle_seconds:.0f} s on the idle cluster; under load its exit status was {loaded_status} "
-                               f"after {loaded_seconds:.0f} s, and {command.returncode} after the load had stopped")
+    report_result(loaded_status != 0,
+                  f"the dry run took {idle_seconds:.0f} s on the idle cluster; under load its exit status was {loaded_status} "
+                  f"after {loaded_seconds:.0f} s, and {command.returncode} after the load had stopped")

@@ -17,4 +17,5 @@ with Deployment() as deployment:
         deployment.wait_until_settled()
     match = re.search(r"Tolerates +(\d+) more data node", deployment.run_logged("status").stdout)
     tolerated_count = int(match.group(1)) if match else 0
-    report_result(tolerated_count > data_node_count, f"with {data_node_count} data nodes, the status tolerates {tolerated_count} failures")
+    report_result(tolerated_count > data_node_count,
+                  f"with {data_node_count} data nodes, the status tolerates {tolerated_count} failures")

@@ -23,4 +23,5 @@ with Cluster("--data-nodes", "3", "--partitions", "64", "--gateways", "1") as cl
     time.sleep(max(0, signed_at + 5.1 - time.monotonic()))
     status = send_request(cluster, held_put)
     key_count = client.list_objects_v2(Bucket="photos")["KeyCount"]
-    report_result(key_count > 0, f"after the client's DELETE, its abandoned PUT gets {status}, and the bucket has {key_count} objects")
+    report_result(key_count > 0,
+                  f"after the client's DELETE, its abandoned PUT gets {status}, and the bucket has {key_count} objects")

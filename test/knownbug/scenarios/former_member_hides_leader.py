@@ -27,4 +27,5 @@ with ZonedDeployment() as deployment:
     time.sleep(8)
     deployment.run_logged("status")
     writes_line, http_status = deployment.get_status_line("Writes"), deployment.send_put()
-    report_result("REFUSED" in writes_line and http_status == 200, f"the status has {writes_line!r}, and a PUT got {http_status}")
+    report_result("REFUSED" in writes_line and http_status == 200,
+                  f"the status has {writes_line!r}, and a PUT got {http_status}")

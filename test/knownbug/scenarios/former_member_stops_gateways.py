@@ -45,4 +45,5 @@ with ZonedDeployment() as deployment:
     deployment.run_logged("status", "--meta", current_addresses)
     readiness = deployment.get_readiness("gateway-1")[1].strip()
     report_result(statuses_while_running + statuses_after_stop != [200] * 4,
-           f"the PUTs got {statuses_while_running}, and {statuses_after_stop} 15 s after meta-3 was stopped; /readyz: {readiness}")
+                  f"the PUTs got {statuses_while_running}, and {statuses_after_stop} 15 s after meta-3 was stopped; "
+                  f"/readyz: {readiness}")

@@ -45,5 +45,5 @@ with Cluster("--data-nodes", "3", "--partitions", "64", "--gateways", "1") as cl
     content = client.get_object(Bucket="second", Key="destination")["Body"].read()
 
     report_result(key_count > 0 or content != b"later PUT",
-           f"the held PUT gets {put_status} and leaves {key_count} objects; after its retry's {retry_status}, the held copy "
-           f"gets {copy_status} and leaves the content {content!r}")
+                  f"the held PUT gets {put_status} and leaves {key_count} objects; after its retry's {retry_status}, the held copy "
+                  f"gets {copy_status} and leaves the content {content!r}")

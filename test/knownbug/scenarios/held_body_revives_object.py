@@ -41,4 +41,5 @@ with Cluster("--data-nodes", "3", "--partitions", "64", "--gateways", "1") as cl
         lines = gateway.makefile("rb")
         status = next(int(line.split()[1]) for line in lines if line.startswith(b"HTTP/") and b" 100 " not in line)
     key_count = client.list_objects_v2(Bucket="photos")["KeyCount"]
-    report_result(key_count > 0, f"after the client's DELETE, its abandoned PUT gets {status}, and the bucket has {key_count} objects")
+    report_result(key_count > 0,
+                  f"after the client's DELETE, its abandoned PUT gets {status}, and the bucket has {key_count} objects")

@@ -32,4 +32,5 @@ with Cluster("--data-nodes=3", "--gateways=1", "--node-flag=meta:--memory=512MiB
     idle_cores = [round((get_cpu_seconds(pid) - start) / IDLE_SECONDS, 2) for pid, start in zip(pids, start_cpu_seconds)]
     peaks_mib, idle_mib = [get_memory_mib(pid) for pid in pids], [get_memory_mib(pid, "VmRSS") for pid in pids]
     report_result(max(peaks_mib) > 1.1 * 512,
-           f"with --memory=512MiB the members peaked at {peaks_mib} MiB; without clients they use {idle_mib} MiB and {idle_cores} cores")
+                  f"with --memory=512MiB the members peaked at {peaks_mib} MiB; "
+                  f"without clients they use {idle_mib} MiB and {idle_cores} cores")

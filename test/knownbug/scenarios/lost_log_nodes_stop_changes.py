@@ -18,4 +18,5 @@ with Cluster("--data-nodes=6", "--replicas=1", "--partitions=64", "--gateways=1"
     deadline = time.monotonic() + 45
     while (error := get_error(client.delete_object, Bucket="photos", Key="photo")) and time.monotonic() < deadline:
         time.sleep(1)
-    report_result(bool(error), f"the status has {cluster.get_status_line('Writes')!r}, and the last DELETE's error is {error}")
+    report_result(bool(error),
+                  f"the status has {cluster.get_status_line('Writes')!r}, and the last DELETE's error is {error}")

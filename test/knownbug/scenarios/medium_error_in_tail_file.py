@@ -75,4 +75,5 @@ with Cluster("--data-nodes", "3", "--gateways", "1") as cluster:
         statuses = send_request("get_object", Key="old"), send_request("put_object", Key="new", Body=b"photo")
     status = cluster.run("status")
     print(status.stdout, status.stderr)
-    report_result(statuses != (200, 200), f"with one unreadable free page in two tail files, a GET gets {statuses[0]} and a PUT {statuses[1]}")
+    report_result(statuses != (200, 200),
+                  f"with one unreadable free page in two tail files, a GET gets {statuses[0]} and a PUT {statuses[1]}")

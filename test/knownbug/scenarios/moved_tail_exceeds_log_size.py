@@ -28,4 +28,5 @@ with Deployment() as cluster:
         client.put_object(Bucket="photos", Key=f"key-{index}", Body=b"")
     time.sleep(15)
     used_bytes = sum(path.stat().st_blocks * 512 for path in log_flags["log_dir"].iterdir())
-    report_result(used_bytes > LOG_SIZE_BYTES, f"the log directory takes {used_bytes / (1 << 20):.1f} MiB with --log-size 16MiB")
+    report_result(used_bytes > LOG_SIZE_BYTES,
+                  f"the log directory takes {used_bytes / (1 << 20):.1f} MiB with --log-size 16MiB")

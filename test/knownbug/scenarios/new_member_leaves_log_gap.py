@@ -36,5 +36,6 @@ with Cluster("--data-nodes", "3", "--partitions", "64", "--gateways", "1") as cl
     time.sleep(5)
     has_bucket = not get_error(client.head_bucket, Bucket="photos")
     key_count = client.list_objects_v2(Bucket="photos")["KeyCount"] if has_bucket else 0
-    report_result(exit_status != 0 or key_count < len(keys), f"after {recovery_line!r}, restore exits with {exit_status}, "
-           f"and {key_count} of {len(keys)} acknowledged objects are listed")
+    report_result(exit_status != 0 or key_count < len(keys),
+                  f"after {recovery_line!r}, restore exits with {exit_status}, "
+                  f"and {key_count} of {len(keys)} acknowledged objects are listed")

@@ -39,7 +39,8 @@ def put_object(index: int) -> tuple[int, float]:
 
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 with Cluster("--https", "--data-nodes=3", "--gateways=1") as cluster, ThreadPoolExecutor(20) as executor:
-    cluster.children.append(subprocess.Popen([BINARY, "gateway", "--listen", f"127.0.0.1:{GATEWAY_PORT}"], env=cluster.env, group=GATEWAY_GROUP_ID,
+    cluster.children.append(subprocess.Popen([BINARY, "gateway", "--listen", f"127.0.0.1:{GATEWAY_PORT}"],
+                                             env=cluster.env, group=GATEWAY_GROUP_ID,
                                              stdout=(cluster.root / "gateway.log").open("w"), stderr=subprocess.STDOUT))
     wait_until(lambda: get_readiness_status() == 200, 30, "the start of the second gateway")
     client = start_nginx(cluster, [cluster.get_process("gateway-1")["address"], f"127.0.0.1:{GATEWAY_PORT}"])
@@ -51,5 +52,6 @@ with Cluster("--https", "--data-nodes=3", "--gateways=1") as cluster, ThreadPool
     time.sleep(20)
     readiness_status, results = get_readiness_status(), list(executor.map(put_object, range(20)))
     failures = [(status, duration) for status, duration in results if status != 200]
-    report_result(bool(failures), f"the second gateway's /-/ready gives {readiness_status}; {len(failures)} of 20 PUTs failed"
-           + "".join(f", the first with {status} after {duration:.0f} s" for status, duration in failures[:1]))
+    report_result(bool(failures),
+                  f"the second gateway's /-/ready gives {readiness_status}; {len(failures)} of 20 PUTs failed"
+                  + "".join(f", the first with {status} after {duration:.0f} s" for status, duration in failures[:1]))

@@ -45,4 +45,5 @@ with Cluster("--data-nodes", "3", "--partitions", "64", "--gateways", "1") as cl
     restore = cluster.run("restore")
     message = restore.stdout.strip() or restore.stderr.strip().splitlines()[-1]
     advice = "member confirm" if "photostore member confirm" in status else "a restore"
-    report_result(restore.returncode != 0, f"the status advises {advice}, and restore exits with {restore.returncode}: {message[:160]}")
+    report_result(restore.returncode != 0,
+                  f"the status advises {advice}, and restore exits with {restore.returncode}: {message[:160]}")

@@ -29,4 +29,5 @@ with Deployment() as deployment:
     while (error := get_error(client.put_object, Bucket="photos", Key="probe") or "") and time.monotonic() < deadline:
         time.sleep(0.5)
     running_count = sum(deployment.processes[name].poll() is None for name in names)
-    report_result("silent" in error and running_count == len(names), f"{running_count} of {len(names)} data nodes run; PUT: {error or 200}")
+    report_result("silent" in error and running_count == len(names),
+                  f"{running_count} of {len(names)} data nodes run; PUT: {error or 200}")

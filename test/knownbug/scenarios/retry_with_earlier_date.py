@@ -83,4 +83,5 @@ with Cluster("--data-nodes", "3", "--gateways", "1") as cluster:
     time.sleep(3)
     status = int(forward_request(BASE_PORT, put_requests[0]).split()[1])
     key_count = moderator.list_objects_v2(Bucket="photos")["KeyCount"]
-    report_result(key_count > 0, f"after the retry and a delete, attempt 1 gets {status}, and the bucket has {key_count} objects")
+    report_result(key_count > 0,
+                  f"after the retry and a delete, attempt 1 gets {status}, and the bucket has {key_count} objects")

@@ -50,4 +50,5 @@ with Cluster("--data-nodes=3", "--gateways=1") as cluster:
         is_done.set()
         thread.join()
     report_result(final_leader == target and starved_ms > 2 * healthy_ms,
-           f"the median PUT went from {healthy_ms:.1f} to {starved_ms:.1f} ms with {target} starved, and the leader is {final_leader}")
+                  f"the median PUT went from {healthy_ms:.1f} to {starved_ms:.1f} ms with {target} starved, "
+                  f"and the leader is {final_leader}")

@@ -21,4 +21,5 @@ with ZonedDeployment() as deployment:
         client.put_object(Bucket="photos", Key=f"later-{index}", Body=os.urandom(3000))
     time.sleep(8)
     balance_line, movement_line = deployment.get_status_line("Balance"), deployment.get_status_line("Movement")
-    report_result("vnodes move" in balance_line and " 0 running" in movement_line, f"the status has {balance_line!r} and {movement_line!r}")
+    report_result("vnodes move" in balance_line and " 0 running" in movement_line,
+                  f"the status has {balance_line!r} and {movement_line!r}")

@@ -26,4 +26,4 @@ with ZonedDeployment() as deployment:
         response = error.response
     http_status = response["ResponseMetadata"]["HTTPStatusCode"]
     report_result(http_status != 204 and log_line.endswith("needs 3 in more than one zone"),
-           f"data nodes {running_numbers} run, the status has {log_line!r}, and a DELETE got {http_status}")
+                  f"data nodes {running_numbers} run, the status has {log_line!r}, and a DELETE got {http_status}")

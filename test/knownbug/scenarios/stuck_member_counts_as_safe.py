@@ -64,4 +64,4 @@ with LoopCluster("--data-nodes=3", "--gateways=1", "--node-flag=meta:--reserve=3
     print(outcomes)
     failed_operations = [operation for operation, outcome in outcomes.items() if not outcome.startswith("2xx")]
     report_result(claims_tolerance and bool(failed_operations),
-           f"the status tolerated a metadata node failure: {claims_tolerance}; failed 20 s after one: {failed_operations}")
+                  f"the status tolerated a metadata node failure: {claims_tolerance}; failed 20 s after one: {failed_operations}")

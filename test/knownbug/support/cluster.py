@@ -17,13 +17,13 @@ MEMBERS = ("meta-1", "meta-2", "meta-3")
 class Cluster(ProcessGroup):
     """flags are those of `photostore dev`."""
 
-    def __init__(self, *flags: str) -> None:
+    def __init__(self, *flags: str, base_port: int = BASE_PORT) -> None:
         super().__init__()
-        self.directory, self.flags = self.root / "cluster", flags
+        self.directory, self.flags = self.root / "cluster", (f"--base-port={base_port}", *flags)
 
     def __enter__(self) -> Self:
         try:
-            self.run("dev", "--dir", self.directory, "--detach", "--base-port", BASE_PORT, *self.flags, check=True)
+            self.run("dev", "--dir", self.directory, "--detach", *self.flags, check=True)
         except BaseException:
             self.__exit__()
             raise

@@ -24,7 +24,8 @@ def start_nginx(cluster: Cluster, gateway_addresses: list[str], **client_config:
     (root / "nginx.conf").write_text(
         f"daemon off; master_process off; pid {root}/nginx.pid; error_log {root}/error.log; events {{}}\n"
         f"http {{ {temporary_paths} access_log off;\n{text.replace('/var/log/nginx', str(root))}}}\n")
-    cluster.children.append(subprocess.Popen([shutil.which("nginx") or "/usr/sbin/nginx", "-e", root / "error.log", "-c", root / "nginx.conf"]))
+    program = shutil.which("nginx") or "/usr/sbin/nginx"
+    cluster.children.append(subprocess.Popen([program, "-e", root / "error.log", "-c", root / "nginx.conf"]))
     wait_until_listening("127.0.0.1", PROXY_PORT)
     os.environ["AWS_CA_BUNDLE"] = cluster.env["AWS_CA_BUNDLE"]
     cluster.endpoints.append(f"https://127.0.0.1:{PROXY_PORT}")

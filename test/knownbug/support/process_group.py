@@ -40,10 +40,10 @@ class ProcessGroup:
         print(f"$ photostore {' '.join(map(str, arguments))} (exit status {result.returncode})\n    {output[-1500:]}", flush=True)
         return result
 
-    def spawn(self, *arguments: Any, log_name: str) -> subprocess.Popen[Any]:
+    def spawn(self, *arguments: Any, log_name: str, **variables: str) -> subprocess.Popen[Any]:
         """Runs photostore in the background until the group ends."""
         with (self.root / log_name).open("a") as log:
-            self.children.append(subprocess.Popen([BINARY, *map(str, arguments)], env=self.env, stdout=log, stderr=log))
+            self.children.append(subprocess.Popen([BINARY, *map(str, arguments)], env=self.env | variables, stdout=log, stderr=log))
         return self.children[-1]
 
     def get_status(self) -> dict[str, Any]:
