@@ -117,7 +117,8 @@ func (c *Client) watchSeeds(ctx context.Context) {
 }
 
 // probeSeeds probes the entries of Config.Addresses that are no members of the group of state, and counts the
-// silent or empty ones. It fails if one belongs to another group, unless that is a fenced predecessor.
+// silent or empty ones. It fails if one belongs to another group, unless that is a fenced predecessor, or an exact
+// restore has replaced it.
 func (c *Client) probeSeeds(
 	ctx context.Context, state *indexquery.State,
 ) (reports []wire.MemberReport, undecidedCount int, _ error) {
@@ -125,15 +126,32 @@ func (c *Client) probeSeeds(
 		func(seed string) bool { return slices.Contains(state.Members, seed) })
 	var conflicts error
 	reports = c.requestReports(ctx, seeds, seedProbeTimeout)
+	getMemberReports := sync.OnceValue(func() []wire.MemberReport {
+		return slices.DeleteFunc(c.requestReports(ctx, state.Members, seedProbeTimeout),
+			func(report wire.MemberReport) bool { return report.Group != state.Witness.Group })
+	})
 	for index, report := range reports {
 		isPredecessor := report.Fence.IsSuperseded && report.Cluster == state.Cluster && report.Lineage < state.Lineage
-		if report.Group == 0 || isPredecessor {
+		mayBeFormer := report.Cluster == state.Cluster && report.Lineage == state.Lineage &&
+			!slices.Contains(report.FormerGroups, state.Witness.Group)
+		switch {
+		case report.Group == 0 || isPredecessor:
 			undecidedCount++
-		} else if report.Group != state.Witness.Group {
+		case report.Group == state.Witness.Group:
+		case mayBeFormer && isFormerGroup(getMemberReports(), report.Group):
+		case mayBeFormer && len(getMemberReports()) == 0:
+			undecidedCount++ // Only a member can tell.
+		default:
 			conflicts = errors.Join(conflicts, newTwoGroupsError(seeds[index], state.Members))
 		}
 	}
 	return reports, undecidedCount, conflicts
+}
+
+// isFormerGroup reports whether the group of one of reports continues the log of group.
+func isFormerGroup(reports []wire.MemberReport, group uint64) bool {
+	return slices.ContainsFunc(reports,
+		func(report wire.MemberReport) bool { return slices.Contains(report.FormerGroups, group) })
 }
 
 // CheckAddresses returns an error if the entries of Config.Addresses belong to two groups, or fail
@@ -141,9 +159,12 @@ func (c *Client) probeSeeds(
 func (c *Client) CheckAddresses(ctx context.Context) error {
 	seeds := c.router.seeds
 	reports := c.requestReports(ctx, seeds, seedProbeTimeout)
-	firstIndex := slices.IndexFunc(reports, func(report wire.MemberReport) bool { return report.Group != 0 })
+	isCurrent := func(report wire.MemberReport) bool {
+		return report.Group != 0 && !isFormerGroup(reports, report.Group)
+	}
+	firstIndex := slices.IndexFunc(reports, isCurrent)
 	for index, report := range reports {
-		if report.Group != 0 && report.Group != reports[firstIndex].Group {
+		if isCurrent(report) && report.Group != reports[firstIndex].Group {
 			return newTwoGroupsError(seeds[index], seeds[firstIndex:firstIndex+1])
 		}
 	}

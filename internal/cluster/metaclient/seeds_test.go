@@ -46,6 +46,34 @@ func TestSeedsOfTwoGroupsAreRefused(t *testing.T) {
 	require.ErrorContains(t, queryGroup(startMember(1), startMember(1), startMember(2)), "two metadata groups")
 }
 
+func TestOnlyTheLaterGroupOfAnExactRestoreIgnoresTheOther(t *testing.T) {
+	t.Parallel()
+	credentials := rpctest.NewCredentials(t)
+	var addresses []string
+	reports := []wire.MemberReport{{Cluster: 1, Group: 1}, {Cluster: 1, Group: 2, FormerGroups: []uint64{1}}}
+	for _, report := range reports {
+		_, address := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
+			wire.MethodRaftProbe.Handle(server,
+				func(context.Context, *wire.MemberReport) (*wire.MemberReport, error) { return &report, nil })
+		})
+		addresses = append(addresses, address)
+	}
+	client := New(Config{Addresses: addresses, Credentials: credentials})
+	defer client.Close()
+	// probeAsGroup repeats a probe that has timed out.
+	probeAsGroup := func(group uint64) error {
+		state := &indexquery.State{Cluster: 1, Witness: model.Witness{Group: group}, Members: addresses[group-1:][:1]}
+		for {
+			if _, undecidedCount, err := client.probeSeeds(t.Context(), state); undecidedCount == 0 {
+				return err
+			}
+		}
+	}
+	require.NoError(t, probeAsGroup(2))
+	require.NoError(t, client.CheckAddresses(t.Context()))
+	require.ErrorContains(t, probeAsGroup(1), "two metadata groups")
+}
+
 // startClientWithStaleSeed returns a client with one entry of group 2, and silentCount of group 1 that wait for
 // isStarted.
 func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool, cluster model.ClusterID, silentCount int) *Client {

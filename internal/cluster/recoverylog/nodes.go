@@ -26,7 +26,8 @@ type Node struct {
 // The zero value has no nodes, as in a cluster that no data node has joined.
 type NodeSet struct {
 	Nodes []Node `cbor:"1,keyasint,omitempty"`
-	// QuorumSize is min(replica count, len(Nodes)/2+1).
+	// QuorumSize is the replica count, so that a frame survives the same losses as a blob. In a set that has no
+	// further node it is lower by one, unless that is no majority.
 	QuorumSize int `cbor:"2,keyasint,omitempty"`
 	// IsWide means that a write quorum has two nodes outside any one domain. A cold start then tolerates the loss of
 	// a domain and one more node.
@@ -38,7 +39,7 @@ type NodeSet struct {
 // NewNodeSet returns the set of nodes. It is wide if it keeps such a write quorum without any domain and any
 // other node, as three domains of three nodes do.
 func NewNodeSet(nodes []Node, replicaCount int) NodeSet {
-	set := NodeSet{Nodes: nodes, QuorumSize: min(replicaCount, len(nodes)/2+1)}
+	set := NodeSet{Nodes: nodes, QuorumSize: min(replicaCount, max(len(nodes)-1, len(nodes)/2+1))}
 	set.IsWide = set.QuorumSize >= 3
 	for _, failed := range nodes {
 		for _, other := range nodes {

@@ -54,3 +54,19 @@ func TestLargeSetToleratesADomainAndOneNode(t *testing.T) {
 		assert.Equal(t, nodeCount > 3, set.IsWriteQuorum(isRunning), "%d nodes", nodeCount)
 	}
 }
+
+func TestSetWithASpareNodeIsSealedAfterTheLossesThatABlobSurvives(t *testing.T) {
+	for replicaCount := 1; replicaCount <= 7; replicaCount++ {
+		for nodeCount := replicaCount + 1; nodeCount <= 4*replicaCount; nodeCount++ {
+			var nodes []Node
+			for index := range nodeCount {
+				nodes = append(nodes, Node{Tail: TailID(index), Domain: index})
+			}
+			set := NewNodeSet(nodes, replicaCount)
+			assert.True(t, set.IsSealQuorum(func(node Node) bool { return node.Domain >= replicaCount-1 }),
+				"%d nodes, %d replicas", nodeCount, replicaCount)
+			assert.True(t, set.IsWriteQuorum(func(node Node) bool { return node.Domain < replicaCount }),
+				"%d nodes, %d replicas", nodeCount, replicaCount)
+		}
+	}
+}

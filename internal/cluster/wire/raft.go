@@ -136,6 +136,8 @@ type MemberReport struct {
 	IsProven bool `cbor:"500,keyasint,omitempty"`
 	// IsRestored means that an exact restore has created the group.
 	IsRestored bool `cbor:"540,keyasint,omitempty"`
+	// FormerGroups are those whose log this group continues through exact restores.
+	FormerGroups []uint64 `cbor:"1520,keyasint,omitempty"`
 	// IsClosed means that this index is closed and admits no access key.
 	IsClosed bool `cbor:"153,keyasint,omitempty"`
 }

@@ -16,7 +16,8 @@ func (c *Controller) describeLogNodes(view View, fleet fleetReport) *statusapi.L
 	if view.Log == nil {
 		return nil
 	}
-	set, isWorking := view.Log.Current, fleet.selectWorkingLogNodes(view.Map, nil)
+	isWorking := fleet.selectWorkingLogNodes(view.Map, nil)
+	set := view.Log.findDecisiveSet(isWorking)
 	_, isChangeDue := c.chooseLogNodes(view, fleet)
 	described := &statusapi.LogNodes{
 		Nodes: []statusapi.LogNode{}, QuorumSize: set.QuorumSize, FailureDomain: set.DomainLevel,
@@ -37,6 +38,16 @@ func (c *Controller) describeLogNodes(view View, fleet fleetReport) *statusapi.L
 	}
 	slices.SortFunc(described.Nodes, func(a, b statusapi.LogNode) int { return strings.Compare(a.Name, b.Name) })
 	return described
+}
+
+// findDecisiveSet returns the present set, unless the log cannot reach it because an earlier one has no write quorum.
+func (v *LogView) findDecisiveSet(isWorking func(recoverylog.Node) bool) recoverylog.NodeSet {
+	for _, change := range v.ListChangesFrom(v.StoredIndex) {
+		if len(change.Nodes.Nodes) > 0 && !v.IsAbandoned(change.Index) && !change.Nodes.IsWriteQuorum(isWorking) {
+			return change.Nodes
+		}
+	}
+	return v.Current
 }
 
 // lacksLogQuorum reports whether the log nodes can acknowledge no change.

@@ -168,6 +168,17 @@ func TestStatusWarnsWhileTheLogNodesTolerateLess(t *testing.T) {
 	}
 }
 
+func TestStatusNamesTheFormerSetWhileItBlocksTheLog(t *testing.T) {
+	f := newLoggingFleet(t, 15, 3)
+	f.runFor(time.Second)
+	f.stopNodes(f.listLogNodes()...)
+	f.runFor(10 * time.Second)
+	require.Less(t, f.view.Log.StoredIndex, f.view.Log.ChangedAt)
+	status := f.getStatus()
+	require.Zero(t, status.LogNodes.CountUpNodes())
+	require.Contains(t, fmt.Sprint(status.Advice), "photostore member confirm")
+}
+
 func TestStopIsRefusedIfItLeavesNoLogQuorum(t *testing.T) {
 	f := newLoggingFleet(t, 6, 6)
 	for _, node := range f.nodes[:3] {

@@ -116,6 +116,7 @@ func (c *Core) GetReport() wire.MemberReport {
 		DiffersFromMajority: c.state.DiffersFromMajority,
 		IsCorrupt:           c.health.isCorrupt,
 		IsRestored:          c.record.IsRestored,
+		FormerGroups:        c.record.FormerGroups,
 		DiscardedID:         cmp.Or(c.chooseDiscardedMember(), c.chooseFormerMember()),
 	}
 	if report.Group != 0 && c.config.GetLineage != nil {
