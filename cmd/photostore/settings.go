@@ -22,6 +22,20 @@ func warnOfPendingCommit(client *metaclient.Client) {
 	}
 }
 
+// waitUntilStored returns errPendingChange unless the recovery log stores an empty update, and so every earlier entry.
+// A commit can be pending merely because the disks are slow.
+func (c *adminFlags) waitUntilStored(ctx context.Context) error {
+	client, err := c.connect()
+	if err == nil {
+		defer client.Close()
+		_, err = client.Commit(ctx, indexcmd.Command{UpdateSettings: &indexcmd.UpdateSettings{}})
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errPendingChange, err)
+	}
+	return nil
+}
+
 // updateSettings commits the update, unless it is nil, and prints the resulting settings.
 func (c *adminFlags) updateSettings(ctx context.Context, update *indexcmd.UpdateSettings) error {
 	client, err := c.connect()
@@ -39,7 +53,12 @@ func (c *adminFlags) updateSettings(ctx context.Context, update *indexcmd.Update
 		}
 	}
 	if client.HasPendingCommit() {
-		return errPendingChange
+		if update.CollectionEnabled == nil || *update.CollectionEnabled {
+			warnOfPendingCommit(client)
+			return nil
+		} else if err := c.waitUntilStored(ctx); err != nil {
+			return err
+		}
 	}
 	status, err := requestStatus(ctx, client)
 	if err != nil {

@@ -6,10 +6,10 @@
 
 **Cause.** The command may commit while the recovery log cannot store the entry, so that the data nodes learn of it before they resume their work. It reported such a pending commit as a success.
 
-**Fix.** The change still takes effect, but the command fails and says that a restore would lose it. That holds for every setting.
-`open` and `object drop-lost` print the same text as a warning, because their loss erases nothing and admits nobody.
+**Fix.** The change still takes effect, but the command waits as long as any other for the recovery log, and then fails and says that a restore would lose the change.
+The other settings, `open` and `object drop-lost` print the same text as a warning, because their loss erases nothing and admits nobody.
 
-**Cost.** A script that changes a setting while the log nodes are down now sees the exit status 1.
+**Cost.** A script that turns collection off while the log nodes are down now sees the exit status 1.
 
 **Rejected.** No restore can keep the change, since no surviving disk has it. Turning collection off after every exact restore would add a manual step to each of them.
 
