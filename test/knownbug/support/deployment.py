@@ -1,7 +1,6 @@
 """A cluster that is deployed with the commands of docs/deploy.md, so that each process can have its own flags."""
 import json
 import os
-import shutil
 import signal
 import subprocess
 import urllib.error
@@ -83,15 +82,6 @@ class Deployment(ProcessGroup):
         self.start(name, **flags)
         self.wait_until_ready(name)
         self.wait_until_safe()
-
-    def erase_members(self, *names: str) -> None:
-        """Starts the metadata nodes in names on empty directories."""
-        self.kill(*names)
-        for name in names:
-            shutil.rmtree(self.nodes[name].directory)
-            self.start(name)
-        for name in names:
-            wait_until(lambda: "empty" in self.get_readiness(name)[1], 30, f"the start of {name}")
 
     def get_readiness(self, name: str) -> tuple[int, str]:
         return fetch_url(f"http://127.0.0.1:{self.nodes[name].port + 1}/readyz")
