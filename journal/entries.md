@@ -222,6 +222,7 @@
 - [An independent history check of release 0.4.0](history-check-of-0.4.0.md)
 - [An independent review of the changed tests](review-of-changed-tests.md)
 - [Review of the changed recovery tests, and of the commit core](review-of-changed-tests-0.5.0.md)
+- [Review of the changed tests of release 0.6.0](review-of-changed-tests-0.6.0.md)
 - [Review of the changed fault tests](fault-test-review.md)
 - [The recovery log beside release 0.4.0](performance-0.5.0.md)
 - [Storage code compared with Linux, Pebble and etcd raft](checks-against-linux-pebble-and-raft.md)

@@ -24,7 +24,7 @@ var (
 )
 
 // TestWriteArchive writes an archive and checks it. With -archive it keeps a small archive, and one of the same name in
-// featuresDirectory. Without, it checks a full one and keeps nothing.
+// featuresDirectory. Without, it checks a full one and one with the features, and keeps nothing.
 func TestWriteArchive(t *testing.T) {
 	path, size := *archivePath, smallArchive
 	if path == "" {
@@ -33,10 +33,8 @@ func TestWriteArchive(t *testing.T) {
 	if t.Run("write", func(t *testing.T) { writeArchive(t, size, path) }) {
 		t.Run("open", func(t *testing.T) { checkArchive(t, path) })
 	}
-	if *archivePath == "" {
-		return
-	}
 	path = filepath.Join(filepath.Dir(path), featuresDirectory, filepath.Base(path))
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
 	if t.Run("write features", func(t *testing.T) { writeFeatureArchive(t, path) }) {
 		checkFeatureArchive(t, path)
 	}

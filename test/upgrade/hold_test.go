@@ -96,7 +96,8 @@ func checkBlockers(t *testing.T, release oldRelease) {
 	archive := cluster.NewCommand(release.getBinary(t), "backup", "--follow", directory)
 	require.NoError(t, archive.Start())
 	t.Cleanup(func() { _ = archive.Wait() }) // The end of the test kills it.
-	require.Regexp(t, "the leader runs 0.4.0|0.5.0-dev on", cluster.Run("status"))
+	expectedText := map[oldRelease]string{release040: "the leader runs 0.4.0", release050: "0.5.0-dev on"}[release]
+	require.Contains(t, cluster.Run("status"), expectedText)
 	require.Contains(t, cluster.TryRun("upgrade", "finalize").Stderr, "upgrade the metadata nodes first")
 
 	restartNodes(cluster, "meta-1", "meta-2", "meta-3", "data-1", "data-2", "data-3", "gateway-1")

@@ -41,10 +41,6 @@ func TestRollingUpgradeKeepsEveryAnswerRight(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, release oldRelease) {
 		t.Parallel()
 		for order, roles := range rolesByOrder {
-			// Two orders bound the duration of the tests.
-			if release == release050 && order != "gateways last" && order != "metadata nodes last" {
-				continue
-			}
 			t.Run(order, func(t *testing.T) {
 				cluster := startOldCluster(t, release)
 				names := cluster.ListNames(roles...)

@@ -83,7 +83,7 @@ func TestInvalidGroupsAreRefused(t *testing.T) {
 	}
 	change := ring.Change{AddGroups: &ring.AddGroups{Count: 1, Code: ringtest.ZoneCode}}
 	require.Same(t, placementMap, ringtest.ApplyChange(t, placementMap, change))
-	_, err := placementMap.Apply(&change, ring.Environment{Format: model.Format4})
+	_, err := placementMap.Apply(&change, ring.Environment{Format: model.Format5})
 	require.Error(t, err)
 	require.Same(t, placementMap, moveSlot(t, placementMap, 0, 13, 14, 15))
 

@@ -270,6 +270,6 @@ func TestDestinationIsReplacedAndRemovedOnlyOnRequest(t *testing.T) {
 	require.NoError(t, f.ReadView(func(v *query.View) { require.Empty(t, v.ReadEvents(queue.ID, 0, 1)) }))
 	f.acknowledgeEvents(queue, 1)
 
-	former := newFixtureWithFormat(t, 1, model.Format4)
+	former := newFixtureWithFormat(t, 1, model.Format5)
 	former.requireRejection(model.CodeInvalidRequest, buildDestinationUpdate(update))
 }

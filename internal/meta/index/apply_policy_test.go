@@ -18,7 +18,7 @@ func buildPolicyUpdate(bucket model.BucketID) indexcmd.Command {
 func TestPolicyVersionAndPrivatePoliciesNeedFormat6(t *testing.T) {
 	t.Parallel()
 	for format, expected := range map[model.Format]struct{ stalePut, privatePolicy model.Code }{
-		model.Format4: {privatePolicy: model.CodeAccessDenied}, model.Format6: {stalePut: model.CodeUnavailable},
+		model.Format5: {privatePolicy: model.CodeAccessDenied}, model.Format6: {stalePut: model.CodeUnavailable},
 	} {
 		f := newFixtureWithFormat(t, 1, format)
 		bucket := f.createBucket(model.Bucket{Name: "photos"})

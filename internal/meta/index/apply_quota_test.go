@@ -102,7 +102,7 @@ func TestBackdatedVersionCountsAgainstTheQuota(t *testing.T) {
 
 func TestUploadOfAnEarlierFormatCountsFromItsNextPart(t *testing.T) {
 	t.Parallel()
-	f := newFixtureWithFormat(t, 1, model.Format4)
+	f := newFixtureWithFormat(t, 1, model.Format5)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	ref := f.createUpload(bucket, model.Upload{Key: "a"})
 	first, second := f.buildPart(ref, 1), f.buildPart(ref, 2)

@@ -210,7 +210,7 @@ func TestStripeIsRefusedUnlessEveryFragmentIsSafe(t *testing.T) {
 		require.ElementsMatch(t, blobs, f.listBlobs(), name)
 		require.NoError(t, indextest.Audit(f.Index), name)
 	}
-	older := newFixtureWithFormat(t, 1, model.Format4)
+	older := newFixtureWithFormat(t, 1, model.Format5)
 	older.requireRejection(model.CodeInvalidRequest, indexcmd.Command{AddStripe: &indexcmd.AddStripe{}})
 }
 

@@ -78,7 +78,7 @@ func TestCoveredGapHidesItsTombstonesAndNoRow(t *testing.T) {
 
 func TestGapIsNotCoveredBeforeFormat6(t *testing.T) {
 	t.Parallel()
-	f, bucket := newGapFixture(t, model.Format4, minGapStepCount)
+	f, bucket := newGapFixture(t, model.Format5, minGapStepCount)
 	require.NoError(t, f.coverGap(encodeRowKey(bucket, 500)))
 	require.Greater(t, f.requireKeys(bucket, minGapStepCount, 0, minGapStepCount-1), minGapStepCount)
 }

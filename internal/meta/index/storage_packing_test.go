@@ -58,7 +58,7 @@ func (f *fixture) readRawCheckpoint(read func(*pebble.DB)) {
 func TestRowsArePackedOnlyFromFormat6AndEarlierOnesStayReadable(t *testing.T) {
 	t.Parallel()
 	const photoCount = 500
-	f := newFixtureWithFormat(t, 1, model.Format4)
+	f := newFixtureWithFormat(t, 1, model.Format5)
 	bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled})
 	earlierPhotos := f.putPhotos(bucket, photoCount)
 	f.readRawCheckpoint(func(database *pebble.DB) {
@@ -111,7 +111,7 @@ func TestPackingShrinksTheTablesAndKeepsTheChecksum(t *testing.T) {
 
 func TestStartRemovesTheKeyFilterOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
-	f := newFixtureWithFormat(t, 1, model.Format4)
+	f := newFixtureWithFormat(t, 1, model.Format5)
 	filterKeys := [][]byte{
 		rows.TableFilterLog.EncodeNumber(7), rows.TableFilterCopy.EncodePrefix(),
 		rows.TableFilterChunk.EncodeNumbers(7, 0),
