@@ -84,3 +84,21 @@ until the kill. Its assertions and limits are unchanged.
 ## A count of calls failed once
 
 `TestPassesOverloadOnWithoutRepeatedWrites` counted 19 calls instead of at most 9, once, under the race detector at a load average above 100. The cause was not found, and the test is unchanged.
+
+## Stages of real processes run alone
+
+CI had failed on three of four commits whose tests had passed minutes before. To finish in 20 minutes it ran three sequences side by side, so fuzzers, builds and the race detector took the cores and the disk from
+clusters whose timeouts are 250 ms to 4 s. Now only the stages without a server overlap. A cluster with the race detector gets four cores instead of two, and `TestAPI` runs 8 subtests at once instead of one for each core.
+The race detector covers the long seeded tests, erasure coding and salvage again, and the benchmark scripts have no second attempt. The output starts and ends with the failed assertions, the load's seed and the kernel's pressure figures.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `TestEveryObjectIsServedThroughTheLossOfTheLeadersZone` | The product [rebalanced during the outage](bugs/rebalancing-during-a-zone-outage.md) | The product is fixed |
+| `TestCollectionIsTurnedOffWhileTheRestartedGroupWaits` | [An admin command had 4 s](bugs/admin-command-times-out-at-start.md) for a start of 3.8 s | The product is fixed, and the test starts the member later |
+| `TestFsckFindsNothingUnderLoadAndDuringAJoin` | `fsck` waited a fixed 10 s for a node's collection | It follows the node's progress |
+| Two tests of the blob store hung | [The disk queue had no timer](bugs/idle-disk-never-dispatched.md) | It has one |
+| `TestForcedFinishKeepsTheUploadsAfterTheRestore` | A node that reported late left the other as the only log node, which the test then killed | The test waits for two log nodes |
+| `TestAPI/SelfCopyOfDeletedSourceFailsPrecondition` | It repeated an identical PUT, and a late one looks like an abandoned attempt | Each round has another body. The refusal itself is a known issue |
+| `TestNginxDropsAnUploadAbandonedDuringALinkStall`, on 0.5.0 | The test could count the link's bytes before the gateway had answered. This is inferred | It waits for that answer, and passed 25 of 25 runs at a load average near 100 |
+| `TestReplicaCountChangesUnderLoad`, and a stall of 4 s at a load average of 200 | Unknown. Neither left an assertion or a trace, and neither was reproduced | None beyond the new arrangement |
+| A crash of the mirror's tests | Pebble pools a channel across `synctest` bubbles | None. The tests still avoid that path by their block size |

@@ -6,14 +6,17 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Abandoned writes behind nginx hold the gateway's connections](abandoned-writes-hold-connections.md)
 - [A second restore duplicated an upload whose re-encryption the first had not seen](absent-reencryption-returns-twice.md)
 - [A gateway crashed at its start under an address-space limit](address-space-limit.md)
+- [An admin command failed because the group was still starting](admin-command-times-out-at-start.md)
 - [After `open --key`, the admitted key's conditional writes got 503](admitted-key-conditional-write.md)
 - [No alert fired for an archive that stopped in its first 30 minutes](alert-misses-young-archive.md)
+- [`clock set` broke an archive that was dated by the cluster time](archive-after-clock-set.md)
 - [The archive cannot restore to its end after a gap](archive-end-after-a-gap.md)
 - [The archive removed its last intact checkpoint](archive-expires-last-intact-checkpoint.md)
 - [The refusal of a damaged archive named nothing that could be restored](archive-refusal-without-remedy.md)
 - [`aws s3 sync` omits a file after a gateway dies behind HAProxy](aws-sync-omits-files.md)
 - [A backdated version landed below earlier writes](backdated-too-far.md)
 - [A hash match dropped an acknowledged copy](backdating-by-hash.md)
+- [Delivered events stayed in the backlog after a discard](backlog-stays-after-discard.md)
 - [`backup` failed if its source stopped during the download](backup-ends-with-its-source.md)
 - [`backup` hung if the disk of the first member hung](backup-hangs-on-hung-member.md)
 - [A transfer in progress lost its memory to new ones](begun-transfer-loses-its-memory.md)
@@ -22,6 +25,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [ListBuckets ignored `bucket-region`](bucket-region-ignored.md)
 - [Bucket settings exceeded a member's memory](bucket-settings-exceed-member-memory.md)
 - [Vnodes move among equal, healthy disks](busy-disks-defeat-steering.md)
+- [The nginx cache took a replaced photo for the former one](cache-validators.md)
 - [A restore loses the deletes and other changes that follow the backup](changes-after-the-backup.md)
 - [`check-erased` passed after a restore while old versions were readable](check-erased-after-restore.md)
 - [`check-erased` forgot an unregistered disk](check-erased-forgets-unknown-disk.md)
@@ -34,6 +38,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [`check-erased` skipped an archive behind a symbolic link](check-erased-skips-linked-archive.md)
 - [`check-stop` allowed stopping the last source](check-stop-allowed-last-source.md)
 - [After a kill during its start, a member called its intact index corrupt](checkpoint-without-manifest.md)
+- [`clock set` accepted the clock of one slow host](clock-set-accepts-one-slow-host.md)
 - [Skew between gateways made an overwritten upload current after a restore](clock-skew-reorders-uploads.md)
 - [A brief backward clock step stopped a sole member's lifecycle rules](clock-step-delays-lifecycle.md)
 - [A lifecycle rule aborted uploads in a closed cluster](closed-cluster-aborts-uploads-by-rule.md)
@@ -44,12 +49,14 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A completion after a restore was acknowledged without its bytes](completion-with-collected-part.md)
 - [Two runs of finish-restore duplicated versions](concurrent-salvage.md)
 - [Acknowledged conditional uploads were not copied back](conditional-upload-not-copied-back.md)
+- [`member confirm` did not end an outage if the same log nodes were chosen again](confirm-awaits-rolled-back-nodes.md)
 - [Writes behind nginx deadlocked at the connection limit](confirmations-deadlock-at-connection-limit.md)
 - [A hung console showed an old outage, with a new time](console-shows-old-outage.md)
 - [A backup between salvage and the copy back returned a re-encrypted upload twice](continued-restore-duplicates-reencryption.md)
 - [A continued restore took the kind of the restore that continued it](continued-restore-loses-its-kind.md)
 - [A continued restore lost an upload with the bytes of an earlier version](continued-restore-loses-reverted-edit.md)
 - [Fifteen contradictions in the manual](contradictions-in-the-manual.md)
+- [A copy committed although a policy no longer allowed its source](copy-authorized-only-at-its-start.md)
 - [After an upgrade during a restore of 0.2.0, the copy back left overwrites and revived a bucket](copy-back-misjudges-restore-of-old-release.md)
 - [finish-restore copied nothing back after salvage and collection on](copy-back-skipped.md)
 - [A backup or snapshot stayed with a source whose disk had become very slow](copy-stays-with-slow-member.md)
@@ -64,13 +71,18 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Date conditions missed some changes](date-conditions-miss-changes.md)
 - [A date in a named zone was read as UTC](date-in-a-named-zone.md)
 - [A key that was written once failed conditions on its own date](date-shared-with-other-key.md)
+- [`1,5GiB` meant 15 GiB](decimal-comma-multiplies-a-size.md)
 - [An overwrite got an earlier `Last-Modified`](decreasing-last-modified.md)
+- [A decrypted index stayed in the temporary directory](decrypted-index-stays-in-temporary-directory.md)
 - [The mirror could not copy an object with 6 KiB of content headers and no type](default-type-exceeds-header-limit.md)
 - [A delayed admin command could undo a later one](delayed-admin-command.md)
 - [A delayed registration superseded a running node](delayed-registration.md)
 - [A delayed write revived an object in a bucket that was deleted and created again](delayed-write-in-recreated-bucket.md)
+- [Delete markers used up the reserve of the metadata disks](delete-markers-fill-the-reserve.md)
+- [`restore --until` could not read deleted objects after a join](deleted-blobs-stay-behind-in-a-rebalance.md)
 - [finish-restore created a deleted bucket again](deleted-bucket-returns.md)
 - [A new object passed the date conditions of a deleted one](deleted-date-is-forgotten.md)
+- [After `clock set`, date conditions missed the change of a deleted key](deleted-key-hides-change-after-clock-set.md)
 - [A key that may not delete destroyed objects by overwriting them](deny-deletes-key-overwrites.md)
 - [A member that was known to differ stopped the intact leader](differing-member-disputes-checksum.md)
 - [Members kept answering when no majority agreed on a checksum](disputed-checksum.md)
@@ -81,22 +93,25 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [drop-lost took a replaced disk for an empty one](drop-lost-ignores-replaced-disks.md)
 - [finish-restore dropped the objects of nodes that restarted](drop-without-an-answer.md)
 - [A late disk lost the objects that were written after the restore](dropped-upload-of-the-new-lineage.md)
+- [An empty or repeated argument selected other objects](empty-or-repeated-selection.md)
+- [An empty path meant the working directory](empty-path-is-working-directory.md)
 - [An upload with `Content-Encoding: my-aws-chunked` was refused](encoding-contains-aws-chunked.md)
 - [Erased records counted as copies](erased-records-counted-as-copies.md)
+- [`check-erased` accepted a directory without the backups](erasure-check-accepts-empty-backup-directory.md)
+- [`check-erased` certified objects that had been brought back](erasure-check-ignores-returned-objects.md)
+- [`check-erased` trusted an earlier checkpoint of the recovery log](erasure-check-trusts-a-superseded-checkpoint.md)
 - [`check-erased` certified an object whose bucket had just been deleted](erasure-deleted-bucket.md)
 - [A fast clock let `check-erased` select a generation before the deletion](erasure-fast-clock.md)
 - [`check-erased` certified a deleted version that was still readable](erasure-hidden-version.md)
 - [`check-erased` missed deleted tags on the data disks](erasure-misses-sealed-tags.md)
 - [`check-erased` missed tags that no change of tags in format 4 had removed](erasure-misses-untracked-tags.md)
 - [A running node with a failed disk could be retired and forgotten too early](failed-disk-removed-early.md)
-- [`member confirm` did not end an outage if the same log nodes were chosen again](confirm-awaits-rolled-back-nodes.md)
-- [A listing could depend on the unstored end of an upload](unstored-end-of-an-upload.md)
-- [Members on two branches of the log neither elect a leader nor accept a restore](forked-members-refuse-a-restore.md) (open)
-- [Background work waited for ever on an idle disk](idle-disk-never-dispatched.md)
 - [Failed SSDs stopped the recovery log of a small cluster](failed-ssds-stop-the-log.md)
+- [A tag with U+FFFF kept a mirror's copy public](failed-update-keeps-copy-public.md)
 - [A restore made a failed upload current](failed-upload-copied-back.md)
 - [The record of a failed write revived a deleted blob](failed-write-revived-blob.md)
 - [With a data node down, a PUT that got 503 replaced the object after a restore](failure-record-needs-every-owner.md)
+- [`check-erased` passed a backup that a fast clock had dated](fast-backup-clock-passes-check-erased.md)
 - [A fast follower made a new backup 20 hours old](fast-follower-overstates-backup-age.md)
 - [One fast reading of the leader's clock ended `restore --until` early](fast-leader-ends-restore-early.md)
 - [While a member was down, one fast member dated every upload in the future](fast-member-dates-uploads.md)
@@ -105,10 +120,14 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A backup from before the first upload lacked the first data key](first-data-key-newer-than-backup.md)
 - [The test of returned space depended on the scheduler](flaky-space-test.md)
 - [A flipped bit in `.flash-directories` let `check-erased` pass](flipped-bit-in-flash-list.md)
+- [A restore without silent nodes reused sequencers and version IDs](forced-restore-continues-its-lineage.md)
 - [A forged request could use another key's queue](forged-request-in-another-queue.md)
+- [Members on two branches of the log neither elect a leader nor accept a restore](forked-members-refuse-a-restore.md) (open)
 - [A form's field with outer whitespace never compared equal to its mirrored copy](form-field-outer-whitespace.md)
 - [A form was refused if its file name ended in a backslash](form-file-name-backslash.md)
 - [The duplicate of a hedged write revived a deleted object of release 0.1.0](format-1-duplicate-revives-object.md)
+- [A former grace period delayed collection](former-grace-delays-collection.md)
+- [A maintenance delayed the repair of last copies](former-owner-delays-last-copy.md)
 - [A second restore made every later salvage of a fragment fail](fragments-after-second-restore.md)
 - [fsck reported faults when it could not connect](fsck-exit-status.md)
 - [`fsck` reported orphans directly after `finish-restore`](fsck-orphans-after-restore.md)
@@ -126,38 +145,53 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [HAProxy could not return an object with many metadata fields](haproxy-header-count.md)
 - [HAProxy dropped the request after an early refusal](haproxy-hides-close.md)
 - [A header that stalled got status 400](header-timeout-status.md)
+- [A long release name left the storage nodes without pods](helm-long-name-creates-no-pods.md)
+- [A `helm upgrade` that added zones deleted every node](helm-upgrade-deletes-the-nodes-of-a-zone.md)
 - [Huge pages let a metadata node exceed `--memory`](huge-pages-exceed-memory.md)
 - [One hung disk stopped all writes](hung-disk-stopped-writes.md)
 - [One hung disk failed commits if it was alone in the second rack](hung-rack-fails-commits.md)
 - [A snapshot transfer from a member with a hung disk never ended](hung-snapshot-source.md)
 - [A part that was sent twice failed the completion](identical-part-fails-completion.md)
+- [Background work waited for ever on an idle disk](idle-disk-never-dispatched.md)
 - [The first write on an idle TLS connection got a needless 503](idle-tls-connection-gets-503.md)
 - [Operations ignored conditions, ranges and checksums](ignored-conditions-and-ranges.md)
 - [An unanswered PUT whose condition had never held replaced the object](impossible-condition-copied-back.md)
 - [An upload stayed `incomplete` after its late disks had returned](incomplete-after-late-disks.md)
 - [finish-restore --report omitted objects after an interruption](incomplete-restore-report.md)
+- [The bytes of an interrupted part stayed until its upload ended](interrupted-part-is-not-collected.md)
 - [A truncated or expired certificate replaced the working one](invalid-certificate-is-loaded.md)
+- [`key import` took the header of a CSV file for the secret](key-import-takes-a-header-for-the-secret.md)
 - [After an upgrade, --keys did not publish what release 0.3.0 had copied back](keys-ignore-former-copies.md)
 - [copy-back --keys published private objects](keys-publish-private-copy.md)
 - [copy-back --keys replaced a version with an older one](keys-revert-newer-version.md)
+- [Labels and disk identities](labels-and-disk-identity.md)
 - [After a fork, a late disk revived deleted versions](late-disk-after-fork.md)
 - [After an upgrade during a restore of 0.2.0, late disks erased uploads](late-disk-erases-uploads-after-old-restore.md)
 - [A late disk revived a purged key in a recreated bucket](late-disk-revives-purged-key.md)
 - [Late disks left acknowledged multipart uploads as `incomplete`](late-disks-leave-multipart-upload-incomplete.md)
 - [A request that had waited for the gateway looked new](late-request-dates.md)
+- [A write that was held across the end of an upgrade brought back a deleted key](late-write-across-the-rise-of-the-format.md)
 - [Restoring an older and then a newer backup destroyed a multipart object](later-backup-drops-salvaged-copies.md)
 - [A leader's wrong clock misreported the backup's age](leader-clock-misreports-backup-age.md)
+- [`hel-1` and `hel-01` were two zones](leading-zero-after-letter-l-splits-a-zone.md)
 - [A learner blocked the replacement of a corrupt index, and stopped uploads](learner-blocks-the-group.md)
 - [A learner's clock changed a mirror's lag](learner-clock-misreports-mirror.md)
 - [A learner counted toward the majority that rules out a rollback](learner-confirms-a-term.md)
 - [A client's edit widened a lifecycle rule to the whole bucket](lifecycle-filter-without-and.md)
 - [Limits of the signature protocols](limits-of-signatures.md)
 - [A link that queued without loss was not bounded](link-queues-without-loss.md)
+- [An undo to a version's listed time removed that version](listed-time-precedes-its-version.md)
 - [Slow readers of listings exceeded a gateway's memory](listings-exceed-gateway-memory.md)
 - [A hung SSD at a start, and an upgrade on full disks](log-directory-and-full-disks.md)
+- [A log directory in memory lost acknowledged uploads](log-directory-in-memory.md)
+- [The state of a log directory kept a disk's photos offline](log-directory-stops-the-start.md)
+- [The log nodes were chosen by the reports of former processes](log-nodes-from-former-reports.md)
 - [One lost blob kept its partition from moving](lost-blob-blocks-partition.md)
 - [A failed sync on a metadata node could lose its error text](lost-sync-error.md)
 - [Damage to one member's older write-ahead log made the data nodes delete acknowledged objects](lost-write-ahead-log.md)
+- [A lower replica count kept a corrupt copy and deleted the intact ones](lower-replica-count-keeps-corrupt-copy.md)
+- [A lower replica count kept a stopped node as the only owner](lower-replica-count-keeps-stopped-owner.md)
+- [A maintenance lasted a year after `clock set`](maintenance-outlasts-clock-set.md)
 - [A power loss turned the check of the manifest off](manifest-size-lost-at-power-loss.md)
 - [A walk of all manifests failed while the members ran two releases](manifest-walk-fails-in-a-mixed-group.md)
 - [A walk of all manifests missed a version that became current](manifest-walk-misses-a-promoted-version.md)
@@ -165,9 +199,13 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A version that a marker's removal promoted passed the date conditions of a removed one](marker-removal-gives-stale-304.md)
 - [Delete markers displaced the versions that a lifecycle rule retains](markers-count-as-retained-versions.md)
 - [`member add` called a data node "too old"](member-add-of-data-node.md)
+- [`member add` let lifecycle rules use the clock of the former sole member](member-add-trusts-one-clock.md)
+- [The monitoring port named every bucket and access key](metrics-name-buckets-and-keys.md)
+- [`check-migration` passed an object that the target's policy published](migration-check-ignores-target-policy.md)
 - [`check-migration` took a policy with a condition for a public one](migration-conditional-policy.md)
 - [`check-migration` ignored a policy that restricts a public ACL](migration-deny-policy.md)
 - [The documented migration dropped user metadata](migration-dropped-metadata.md)
+- [A migration dropped legal holds and retentions, and the check passed](migration-drops-locks.md)
 - [`check-migration` overlooked a condition on `s3:GetObjectVersion`](migration-get-object-version.md)
 - [`check-migration` overlooked a dropped `md5chksum`](migration-ignores-dropped-checksum.md)
 - [The check of a migration rejected metadata outside ASCII](migration-metadata-encoding.md)
@@ -177,6 +215,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [The documented migration omitted keys](migration-skipped-keys.md)
 - [`check-migration` hung on a stalled connection](migration-stalled-connection.md)
 - [The documented migration copied no object of another storage class](migration-storage-class.md)
+- [check-migration trusted both listings](migration-trusted-listings.md)
 - [`check-migration` reported public objects beside a conditional Allow](migration-unconditional-allow.md)
 - [A migration misses a key that MinIO does not list](migration-unlisted-minio-key.md)
 - [MinIO behind a proxy was not recognized](minio-behind-a-proxy.md)
@@ -207,6 +246,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A hold of the mirror listed every private object](mirror-hold-lists-private-objects.md)
 - [The mirror uploaded objects that were deleted at a restored destination](mirror-hold-revives-deletes.md)
 - [One hung HeadBucket stopped the mirror for 20 s](mirror-hung-lineage-check.md)
+- [The mirror inferred what it could have read or recorded](mirror-inferred-state.md)
 - [The mirror changed another key's object at MinIO](mirror-key-alias.md)
 - [The mirror's report wrote deleted keys into the index](mirror-key-in-report.md)
 - [The mirror's lag exceeds 5 s at a slow destination (a limit)](mirror-lag-at-a-slow-destination.md)
@@ -222,6 +262,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [One restore of the destination began a hold for each bucket](mirror-one-restore-two-holds.md)
 - [A salvaged object above 5 GiB could not be mirrored](mirror-oversized-object.md)
 - [The mirror's key probe left a version and a marker](mirror-probe-leaves-version.md)
+- [The mirror's probes refused long keys and blocked deletes](mirror-probes.md)
 - [A proxy's 404 made the mirror drop deletes](mirror-proxy-404.md)
 - [After a raised date, the hold for a restored destination revived a deleted object](mirror-raised-date-revives-deletes.md)
 - [The retries of a refused bucket saturated the link](mirror-refused-bucket-saturates-link.md)
@@ -236,6 +277,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [The correction of a shared fast clock hid the lag](mirror-shared-clock-hides-lag.md)
 - [A step of a shared clock skipped `--delete-delay`](mirror-shared-clock-skips-delay.md)
 - [Two mirrors shared a name](mirror-shared-name.md)
+- [The mirror signed with two clocks](mirror-signs-with-two-clocks.md)
 - [The mirror skipped a repeated upload, and the copy expired](mirror-skipped-renewal.md)
 - [With a slow clock, the hold for a restored destination revived deleted objects](mirror-slow-clock-revives-deletes.md)
 - [On a slow link, the mirror's uploads all timed out together](mirror-slow-link.md)
@@ -249,6 +291,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [With a directory of release 0.3.0, a gap left a deleted key at MinIO](mirror-upgrade-lacks-copied-keys.md)
 - [A copy that outlasted a restore of the source was not listed](mirror-upload-outlasts-restore.md)
 - [Waiting uploads of the mirror overwrote a restored destination](mirror-waiting-upload-precedes-hold.md)
+- [A restore ignored `--cluster-id`, and `key import` took a comment for the secret](misread-operator-input.md)
 - [A member without Pebble's format marker failed at every start](missing-format-marker-blocks-start.md)
 - [The monitoring port kept incomplete requests for ever](monitoring-port-without-timeout.md)
 - [CreateMultipartUpload ignored its condition](multipart-creation-condition.md)
@@ -264,15 +307,22 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [nginx refused a small upload in small chunks](nginx-small-chunks.md)
 - [An abandoned DELETE removed a later PUT behind nginx](nginx-write-without-body.md)
 - [A data node named no cause when inodes ran out](no-free-inodes.md)
+- [A mirror left a public version of a photo that was made private](noncurrent-copy-stays-public.md)
+- [A `Deny` with `NotPrincipal` denied no access key](not-principal-with-the-account.md)
 - [`version-id-marker=null` repeated versions](null-version-marker.md)
+- [A backup from before the upgrade was restored over a newer checkpoint](old-backup-overrides-a-newer-checkpoint.md)
 - [An old disk erased the last copies](old-disk-erased-last-copies.md)
 - [One old disk of a removed member fenced a healthy group](old-disk-of-removed-member-fences-group.md)
 - [After a restore from the survivor, the returning majority served deleted objects](old-majority-serves-after-restore.md)
 - [An old restore blocked an undo after the upgrade](old-restore-blocks-undo-after-upgrade.md)
 - [One host counted as two](one-host-counted-as-two.md)
 - [One host's clock made lifecycle rules destroy new objects](one-host-expires-objects.md)
+- [The status called a machine with two host labels expendable](one-machine-with-two-host-labels.md)
+- [Each reader of an operator's file had its own rules](operator-files.md)
+- [A running node of an earlier release was shown as dead](outdated-node-is-shown-as-dead.md)
 - [An overloaded gateway served clients that had left](overload-serves-departed-clients.md)
 - [Overload is not always shed as intended (open)](overload-shedding.md)
+- [The event of a backdated copy followed those of later edits](overtaken-copy-reverses-events.md)
 - [An overwrite that 0.1.0 acknowledged after the backup was never copied back](overwrite-of-format-1-stays-as-older.md)
 - [Overwrites fail on hard disks that have room (a limit)](overwrites-outrun-compaction.md)
 - [The copy back took its own version for a client's write](own-copy-counts-as-changed.md)
@@ -281,10 +331,17 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [UploadPart refused the checksum type that minio-go sends](part-checksum-type-refused.md)
 - [A part of 0.1.0 replaced an object in a restore](part-of-format-1-replaces-object.md)
 - [A paused HAProxy forwarded writes that their clients had abandoned](paused-haproxy-forwards-abandoned-writes.md)
+- [A restore lost a `collection off` that had exited with 0](pending-setting-counts-as-acknowledged.md)
 - [Pipelined writes of one key got 503](pipelined-writes-refused.md)
+- [The destination's policy published a deleted object during `--delete-delay`](policy-publishes-delayed-copy.md)
 - [The preview of a restore ignored the end of a stale backup's log](preview-ignores-log-tail.md)
+- [A GET returned a deleted object after one metadata disk was rolled back](quorum-read-from-unconfirmed-term.md)
 - [A raised date misled `undo`, the copy back and `check-erased`](raised-date-misleads-undo-and-salvage.md)
 - [A read-only disk never registered](read-only-disk-never-registered.md)
+- [With the read-only credential, `object locate` found no intact copy](read-only-locate-finds-no-copy.md)
+- [Commands with a read-only credential named another cause](read-only-refusal-names-another-cause.md)
+- [A rolling restart that waited for `/readyz` forced a cold start](ready-member-forces-cold-start.md)
+- [The surviving zones rebalanced during an outage](rebalancing-during-a-zone-outage.md)
 - [The receipt of a dropped copy let a late disk erase an upload](receipt-of-dropped-copy-erases-late-disk.md)
 - [An object in a recreated bucket passed the date conditions of a deleted one](recreated-bucket-gives-stale-304.md)
 - [A bucket that an earlier restore had recreated got a deleted key back](recreated-bucket-revives-deleted-key.md)
@@ -295,6 +352,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A restore left the re-encrypted overwrites of a version with a future date](reencrypted-overwrite-stays-as-older.md)
 - [A re-encrypted upload returned as two versions](reencrypted-upload-twice.md)
 - [A re-encryption changed the bucket and the order of salvaged uploads](reencryption-misleads-salvage.md)
+- [A re-encryption truncated the slow download of a live object](reencryption-truncates-slow-download.md)
 - [A refusal was reported as a missing leader](refusal-reported-as-missing-leader.md)
 - [A refused `init` was missing from the admin log](refused-init-not-logged.md)
 - [A refused upload without `Expect: 100-continue` is reset (a limit)](refused-upload-is-reset.md)
@@ -307,9 +365,12 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A removed re-encryption with a future date hides later uploads in a restore](removed-future-reencryption-hides-uploads.md)
 - [A removed node blocked the restore of an old backup for the repair delay](removed-node-blocks-restore-of-old-backup.md)
 - [A renamed disk took its name back](renamed-disk-took-its-name-back.md)
+- [After a rename, a full destination had the object under neither name](renamed-object-loses-both-names.md)
 - [A draining gateway admits requests and then cancels them](reopened-listener-admits-requests.md)
 - [A node repaired blobs into a directory that had just been replaced](repair-into-replaced-directory.md)
+- [A repair moved fragments into the other zone](repair-moves-fragments-between-zones.md)
 - [Repair delays reads on a capped disk](repair-starves-capped-disks.md)
+- [A repair filled every disk, and stopped all uploads](repair-takes-upload-space.md)
 - [A completion was ordered at the time of its failed first attempt](repeated-completion-ordered-early.md)
 - [A different second completion was confirmed](repeated-completion-unchecked.md)
 - [Host names that repeat in each rack defeated the racks](repeated-host-names.md)
@@ -320,15 +381,16 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A replaced disk lost its retirement](replaced-disk-lost-its-retirement.md)
 - [After the loss of two disks, a restore left acknowledged uploads out](replaced-disks-hide-uploads.md)
 - [A PUT that a proxy had held revived a deleted object](request-delayed-by-a-proxy.md)
+- [The request log took a client's word for its address](request-log-believes-forwarded-address.md)
 - [`member resolve` erased the other members before it had checked the chosen one](resolve-erases-before-verifying.md)
 - [`member resolve` named the time of the restart as the index's state](resolve-prints-restart-time.md)
 - [A metadata node's restart waited for a compaction](restart-waits-for-a-compaction.md)
-- [A snapshot's source stopped the uploads](snapshot-source-pins-files.md)
 - [After a power loss, two dead data nodes stopped the cluster](restart-waits-for-two-dead-disks.md)
 - [A restore cannot return bytes that have been collected (a limit)](restore-cannot-return-collected-bytes.md)
 - [A restore gave a version the bytes of another upload with the same MD5 digest](restore-confuses-equal-md5.md)
 - [A restore drill on a removed member fenced the serving group](restore-drill-fences-serving-group.md)
 - [A restore dropped an empty multipart object that 0.3.0 had re-encrypted](restore-drops-reencrypted-empty-multipart-object.md)
+- [`finish-restore` dropped versions that were rewritten after the backup](restore-drops-rewritten-versions.md)
 - [A restore duplicated a re-encrypted upload of 0.1.0](restore-duplicates-reencrypted-upload-of-format-1.md)
 - [After the restore of a first backup, check-erased did not ask for the backups](restore-forgets-its-backup.md)
 - [`finish-restore` was slow for a key with thousands of uploads](restore-is-slow-for-a-hot-key.md)
@@ -336,24 +398,36 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [`restore --until` listed an object as without bytes that `finish-restore` repaired](restore-lists-repairable-object.md)
 - [A restore loses a copy of an object onto itself](restore-loses-copy-onto-itself.md)
 - [A restore lost the empty objects that followed the backup](restore-loses-empty-objects.md)
+- [The mirror did not notice the restore of another kind of store](restore-of-foreign-destination.md)
 - [A restore reported the discarded attempt of an acknowledged PUT as `failed`](restore-reports-acknowledged-put-as-failed.md)
 - [A restore changes which of two concurrent uploads is current](restore-swaps-concurrent-uploads.md)
+- [A restore trusted only the tail files](restore-trusted-only-the-tail-files.md)
+- [`restore --until` returned locked versions without their locks](restore-until-drops-locks.md)
+- [`restore --until` called a re-encrypted object lost](restore-until-ignores-reencrypted-blobs.md)
+- [`restore --until` undid what clients did while it ran](restore-until-undoes-concurrent-changes.md)
+- [A restore waited without end for members that had fenced themselves](restore-waits-for-fenced-members.md)
 - [The restore of an unfinished adoption revived a deleted bucket](restored-adoption-revives-deleted-bucket.md)
+- [The inventory of a restored bucket never ran](restored-inventory-has-no-destination.md)
 - [A restore brought back the pause of background work](restored-pause.md)
 - [After a restore, the parts of a deleted object stayed on the disks](restored-upload-outlasts-its-object.md)
+- [A key with `--deny-destroy` destroyed tags](restricted-key-destroys-tags.md)
 - [A `--deny-destroy` key overwrote objects while versioning was suspended](restricted-key-with-suspended-versioning.md)
 - [Two retired nodes that were switched off disabled the outcome `incomplete`](retired-nodes-disable-incomplete.md)
 - [An active node was called retired](retired-verdict-for-active-node.md)
+- [A retirement left stripes that survived no host failure](retirement-crowds-stripes.md)
 - [A restarted metadata group waited for dead nodes whose addresses were reused](reused-addresses-block-restarted-group.md)
 - [A revoked key finished its requests](revoked-key-finishes-requests.md)
 - [The rollback check ignored a witness that had been down](rollback-check-ignores-returned-witness.md)
 - [`restore --until` dropped an object that was later copied onto itself](rollback-drops-self-copy.md)
+- [Documents differed from Amazon S3's in values that clients act on](s3-document-values.md)
 - [The status was `SAFE` while a metadata node was down](safe-with-learner-down.md)
 - [A salvaged upload gets another version ID](salvage-changes-version-ids.md)
 - [The limit on buckets kept a restore from ending](salvage-exceeds-bucket-limit.md)
 - [A restore changed the ETag, parts and checksum of a multipart object](salvage-joins-multipart-object.md)
 - [A restore dropped user metadata whose names begin with salvage-](salvage-metadata-dropped.md)
+- [`finish-restore` omits the copies after the backup (open)](salvage-omits-shared-copies.md)
 - [A re-encrypted multipart upload lost its checksum in a restore](salvaged-reencryption-loses-checksum.md)
+- [The scrub never ended a pass on a node that kept receiving uploads](scrub-follows-the-writer.md)
 - [The scrub of a small store never ended](scrub-never-ended.md)
 - [A test failed with "use of closed network connection" after status 200](sdk-closes-connection.md)
 - [An acknowledged copy was placed behind a write that had been abandoned before it](second-abandoned-write-discards-a-copy.md)
@@ -368,17 +442,23 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A copy onto itself evaded a key's restrictions](self-copy-evades-restrictions.md)
 - [A large copy onto itself outlasts the client's read timeout](self-copy-outlasts-read-timeout.md)
 - [A proxy that removed a signed `Expect` header caused 403](signed-expect-header.md)
+- [A stale `--meta` entry selected its cluster while the right members were down](silent-entries-select-other-cluster.md)
 - [Two tests of slow clients failed on a machine that had carried much loopback traffic](slow-client-tests-depend-on-kernel-cache.md)
 - [With one slow clock and one member down, a new backup was 20 hours old](slow-clock-and-stopped-member-misreport-ages.md)
 - [A write under a slow clock made `undo` silently skip a key](slow-clock-backdates-history.md)
+- [One slow disk failed reads of coded objects](slow-disk-fails-coded-reads.md)
+- [One slow host made lifecycle rules delete new uploads](slow-host-expires-new-uploads.md)
+- [A leader's slow clock skipped the repair delay](slow-leader-skips-repair-delay.md)
 - [A learner with a slow disk was never promoted under steady writes](slow-learner.md)
 - [With one slow voter, no leader was elected](slow-voter-prevents-election.md)
 - [Slow data disks made every write fail](slow-witness-discarded.md)
 - [The gate ended a small overload too early](small-overload-ends-too-early.md)
 - [A snapshot from a follower that was ahead of the leader stopped the group](snapshot-ahead-of-leader.md)
 - [The source of a snapshot can stop uploads](snapshot-source-fills-disk.md)
+- [A snapshot's source stopped the uploads](snapshot-source-pins-files.md)
 - [The receiver of a snapshot never left a source with a hung disk](snapshot-stays-with-hung-source.md)
 - [A write during a sole member's slow period expired at the next forward step](sole-clock-steps-expire-new-object.md)
+- [Spaces in `--meta` defeated the failover](spaces-in-the-address-list.md)
 - [A sparse ballast file held no space](sparse-ballast.md)
 - [`partNumber` and GetObjectAttributes disagreed](sparse-part-numbers.md)
 - [A spool on a tmpfs got the gateway killed](spool-in-memory.md)
@@ -389,8 +469,11 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A stalled spool disk blocks its transfers (a limit)](stalled-spool.md)
 - [`status` said "start them again" of members that ran with a corrupt index](status-calls-corrupt-members-stopped.md)
 - [During a restore, status called unsearched disks safe to switch off](status-gives-up-unsearched-disks.md)
+- [The status omitted a failed upload log](status-omits-failed-upload-log.md)
 - [A stopped mirror's report covered later deletes after a clock correction](stopped-mirror-covers-later-deletes.md)
 - [A stopping gateway dropped a write without an answer](stopping-gateway-drops-write.md)
+- [The intact members of an undecodable stripe kept one copy](survivors-of-undecodable-stripe.md)
+- [A takedown policy at the destination blocked the mirror](takedown-policy-blocks-mirror.md)
 - [A third restore duplicated a re-encrypted upload](third-restore-duplicates-reencrypted-upload.md)
 - [A TLS alert made an abandoned request look new](tls-alert-hides-delay.md)
 - [A torn sector could damage acknowledged records](torn-sector.md)
@@ -416,17 +499,21 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [The rerun of an interrupted `undo` printed a time that did not reverse it](undo-reversal-time.md)
 - [After a restore, an undo made a deleted version current](undo-reverts-past-lost-delete.md)
 - [A slow clock at a restore let an undo revive a deleted object](undo-slow-clock-at-restore.md)
+- [A disk that had erased nothing was "safe to switch off"](unerased-disk-safe-to-switch-off.md)
 - [Unknown access key IDs fetched a bucket's whole record](unknown-keys-fetch-bucket.md)
 - [SAFE counts damage that nobody has noticed](unnoticed-damage-counts.md)
 - [A node that accepted no connection counted as a copy](unreachable-node-counted-as-copy.md)
+- [A copy that could not be read counted as lost](unreadable-copy-counted-as-lost.md)
 - [An unreadable deletion file prevented the start](unreadable-deletion-file.md)
 - [An unreadable page counted as erased](unreadable-page-counted-as-erased.md)
 - [A data node exited if the first `--meta` name did not resolve](unresolvable-first-meta-entry.md)
 - [An archive that could not be restored was reported as current](unrestorable-archive-reported-current.md)
 - [A down node that no salvage had searched was called safe to switch off](unsearched-node-safe-to-switch-off.md)
+- [A listing could depend on the unstored end of an upload](unstored-end-of-an-upload.md)
 - [Retention removed the last intact checkpoint in favour of a damaged one of release 0.3.0](unverified-checkpoint-expires-intact-one.md)
 - [A rollback of metadata disks lost acknowledged writes unnoticed](unwitnessed-rollback.md)
 - [An acknowledged If-Match PUT stayed behind, also with --keys](update-after-a-return-stays.md)
+- [What failed only while an upgraded cluster still had format 4](upgrade-in-progress.md)
 - [An upgrade stalled a running archive of the older release](upgrade-stalls-archive.md)
 - [An upload that was dropped twice in one restore was salvaged only once](upload-dropped-twice.md)
 - [The expiry of a completed upload left its key in the Raft log](upload-expiry-logs-an-erased-key.md)
@@ -437,13 +524,4 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Writes failed while the leader was cut off from the data nodes](witness-behind-partial-partition.md)
 - [Writes were acknowledged into an unlinked segment](writes-to-unlinked-segment.md)
 - [A sole member's wrong clock at `init` made lifecycle rules early or late](wrong-clock-at-init.md)
-- [Labels and disk identities](labels-and-disk-identity.md)
-- [check-migration trusted both listings](migration-trusted-listings.md)
-- [The mirror inferred what it could have read or recorded](mirror-inferred-state.md)
-- [The mirror's probes refused long keys and blocked deletes](mirror-probes.md)
-- [A restore ignored `--cluster-id`, and `key import` took a comment for the secret](misread-operator-input.md)
-- [Each reader of an operator's file had its own rules](operator-files.md)
-- [A restore trusted only the tail files](restore-trusted-only-the-tail-files.md)
-- [Documents differed from Amazon S3's in values that clients act on](s3-document-values.md)
-- [What failed only while an upgraded cluster still had format 4](upgrade-in-progress.md)
-- [The log nodes were chosen by the reports of former processes](log-nodes-from-former-reports.md)
+- [A wrong clock on the archive's host deleted its history](wrong-clock-empties-archive.md)
