@@ -99,6 +99,6 @@ The race detector covers the long seeded tests, erasure coding and salvage again
 | Two tests of the blob store hung | [The disk queue had no timer](bugs/idle-disk-never-dispatched.md) | It has one |
 | `TestForcedFinishKeepsTheUploadsAfterTheRestore` | A node that reported late left the other as the only log node, which the test then killed | The test waits for two log nodes |
 | `TestAPI/SelfCopyOfDeletedSourceFailsPrecondition` | It repeated an identical PUT, and a late one looks like an abandoned attempt | Each round has another body. The refusal itself is a known issue |
-| `TestNginxDropsAnUploadAbandonedDuringALinkStall`, on 0.5.0 | The test could count the link's bytes before the gateway had answered. This is inferred | It waits for that answer, and passed 25 of 25 runs at a load average near 100 |
+| `TestNginxDropsAnUploadAbandonedDuringALinkStall`, on 0.5.0 | nginx could read the whole body before the client's FIN arrived. It then rightly ended the request, and the link saw a part. A pause of 0.3 s before the FIN reproduces that. Load and larger kernel buffers, the first guesses, do not | The test sends until nginx stops reading, and passes with that pause |
 | `TestReplicaCountChangesUnderLoad`, and a stall of 4 s at a load average of 200 | Unknown. Neither left an assertion or a trace, and neither was reproduced | None beyond the new arrangement |
 | A crash of the mirror's tests | Pebble pools a channel across `synctest` bubbles | None. The tests still avoid that path by their block size |

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -40,8 +41,7 @@ type faultyLink struct {
 	unanswered sync.Map
 }
 
-// startNginxWithFaultyLink has completed a write, so that nginx reuses its connections. A body of 250,000 bytes
-// fits nginx's receive buffer, and exceeds the buffers of the link.
+// startNginxWithFaultyLink has completed a write, so that nginx reuses its connections.
 func startNginxWithFaultyLink(t *testing.T, gatewayFlags ...string) (proxySetup, *faultyLink, client) {
 	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
 		return socket.Control(func(descriptor uintptr) {
@@ -164,17 +164,45 @@ func (s proxySetup) awaitEventLoop() {
 	}
 }
 
-// abandonUpload sends header, calls beforeBody, and sends a body of size bytes and a FIN.
+// abandonUpload sends header, calls beforeBody, and sends a chunk of size bytes, the end of the body and a FIN.
 // It returns when the proxy's kernel has acknowledged them.
-func (s proxySetup) abandonUpload(link *faultyLink, header string, size int, beforeBody func()) {
+func (s proxySetup) abandonUpload(link *faultyLink, header string, size int, beforeBody func(net.Conn)) {
 	connection, err := net.Dial("tcp", s.httpAddress)
 	require.NoError(s.t, err)
 	defer connection.Close()
 	s.sendAndAwait(connection, header, &link.writeChunkCount, 1)
-	beforeBody()
+	beforeBody(connection)
 	_, err = fmt.Fprintf(connection, "%x\r\n%s\r\n0\r\n\r\n", size, make([]byte, size))
 	require.NoError(s.t, err)
 	require.NoError(s.t, connection.(*net.TCPConn).CloseWrite())
+	s.waitUntilAcknowledged(connection)
+}
+
+// fillProxyBuffers sends chunks until nginx leaves some in its kernel, and returns their total size. nginx then
+// misses the client's FIN, which it notices only if it has read the whole body before.
+func (s proxySetup) fillProxyBuffers(connection net.Conn) (size int) {
+	const chunkSize = 16 << 10
+	proc, err := procfs.NewDefaultFS()
+	require.NoError(s.t, err)
+	local, remote := connection.LocalAddr().(*net.TCPAddr), connection.RemoteAddr().(*net.TCPAddr)
+	for {
+		_, err := fmt.Fprintf(connection, "%x\r\n%s\r\n", chunkSize, make([]byte, chunkSize))
+		require.NoError(s.t, err)
+		size += chunkSize
+		s.waitUntilAcknowledged(connection)
+		s.awaitEventLoop()
+		sockets, err := proc.NetTCP()
+		require.NoError(s.t, err)
+		for _, socket := range sockets {
+			isOfProxy := int(socket.LocalPort) == remote.Port && int(socket.RemPort) == local.Port
+			if isOfProxy && socket.RxQueue > 4*chunkSize {
+				return size
+			}
+		}
+	}
+}
+
+func (s proxySetup) waitUntilAcknowledged(connection net.Conn) {
 	socket, err := connection.(*net.TCPConn).SyscallConn()
 	require.NoError(s.t, err)
 	require.NoError(s.t, socket.Control(func(descriptor uintptr) {
@@ -202,11 +230,13 @@ func (c client) formatRequestHeader(method, framingField string) string {
 func TestNginxDropsAnUploadAbandonedDuringALinkStall(t *testing.T) {
 	setup, link, c := startNginxWithFaultyLink(t)
 	link.stallMutex.Lock()
-	setup.abandonUpload(link, c.formatUploadHeader(), 250_000, func() {})
+	var size int
+	setup.abandonUpload(link, c.formatUploadHeader(), 1000,
+		func(connection net.Conn) { size = setup.fillProxyBuffers(connection) + 1000 })
 	setup.awaitEventLoop()
 	link.stallMutex.Unlock()
 	link.waitUntilIdle(t)
-	require.Greater(t, link.writeByteCount.Load(), int64(250_000), "a truncated body would fail by itself")
+	require.Greater(t, link.writeByteCount.Load(), int64(size), "a truncated body would fail by itself")
 	c.send("HEAD", "key", "").expectStatus(404)
 }
 
@@ -219,7 +249,7 @@ func (s proxySetup) pauseProxy() (resume func()) {
 func TestNginxDropsAnUploadAbandonedDuringItsPause(t *testing.T) {
 	setup, link, c := startNginxWithFaultyLink(t)
 	var resume func()
-	setup.abandonUpload(link, c.formatUploadHeader(), 1000, func() { resume = setup.pauseProxy() })
+	setup.abandonUpload(link, c.formatUploadHeader(), 1000, func(net.Conn) { resume = setup.pauseProxy() })
 	resume()
 	link.waitUntilIdle(t)
 	c.send("HEAD", "key", "").expectStatus(404)
