@@ -127,8 +127,10 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A form was refused if its file name ended in a backslash](form-file-name-backslash.md)
 - [The duplicate of a hedged write revived a deleted object of release 0.1.0](format-1-duplicate-revives-object.md)
 - [A former grace period delayed collection](former-grace-delays-collection.md)
+- [A removed member that started after a restore stopped the gateways](former-member-stops-the-gateways.md)
 - [A maintenance delayed the repair of last copies](former-owner-delays-last-copy.md)
 - [A second restore made every later salvage of a fragment fail](fragments-after-second-restore.md)
+- [With four replicas on five nodes, a restore did not tolerate the loss of three](frames-have-fewer-copies-than-blobs.md)
 - [fsck reported faults when it could not connect](fsck-exit-status.md)
 - [`fsck` reported orphans directly after `finish-restore`](fsck-orphans-after-restore.md)
 - [An archive on a full disk never removed its expired files](full-archive-disk-never-expires.md)
@@ -469,6 +471,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A stalled spool disk blocks its transfers (a limit)](stalled-spool.md)
 - [`status` said "start them again" of members that ran with a corrupt index](status-calls-corrupt-members-stopped.md)
 - [During a restore, status called unsearched disks safe to switch off](status-gives-up-unsearched-disks.md)
+- [The status said that writes work while the former log nodes blocked them](status-ignores-the-former-log-nodes.md)
 - [The status omitted a failed upload log](status-omits-failed-upload-log.md)
 - [A stopped mirror's report covered later deletes after a clock correction](stopped-mirror-covers-later-deletes.md)
 - [A stopping gateway dropped a write without an answer](stopping-gateway-drops-write.md)

@@ -39,7 +39,9 @@ type logDirectoryCluster struct {
 }
 
 func startLogDirectoryCluster(t *testing.T) logDirectoryCluster {
-	c := logDirectoryCluster{testCluster: startUnreplicatedCluster(t, 1), logDirectory: filepath.Join(t.TempDir(), "log")}
+	c := logDirectoryCluster{
+		testCluster: startUnreplicatedCluster(t, 1), logDirectory: filepath.Join(t.TempDir(), "log"),
+	}
 	c.Terminate("data-1")
 	c.SetArguments("data-1", "--log-dir", c.logDirectory, "--log-size=16MiB")
 	c.startDataNode()

@@ -35,7 +35,9 @@ func TestFullUploadLogIsReportedOnlyFromFormat6(t *testing.T) {
 		writers.Wait()
 		return isReported.Load()
 	}
-	require.False(t, fillLog() || fillLog())
+	for range 2 {
+		require.False(t, fillLog())
+	}
 	c.setState(func(state *indexquery.State) { state.Format, state.Index = model.Format6, 2 })
 	c.waitUntil(fillLog)
 }

@@ -24,9 +24,9 @@ const (
 	defaultReconstructionBytes = 128 << 20
 	// remoteQueueTime is how much shorter a queue in another zone must be for a reconstruction to prefer it.
 	remoteQueueTime = 10 * time.Millisecond
-	// A disk is a bottleneck if it delays a read by minBottleneckDelay, and that is bottleneckFactor times the queues of
-	// the disks that could replace it. The factor exceeds the seeks of a reconstruction, so the load that they take over
-	// ends before they are late themselves.
+	// A disk is a bottleneck if it delays a read by minBottleneckDelay, and that is bottleneckFactor times the queues
+	// of the disks that could replace it. The factor exceeds the seeks of a reconstruction, so the load that they take
+	// over ends before they are late themselves.
 	minBottleneckDelay = maxDiskWait / 4
 	bottleneckFactor   = 16
 )

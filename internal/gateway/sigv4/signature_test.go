@@ -198,7 +198,8 @@ func TestVerifiesVersion2Examples(t *testing.T) {
 		request := parseRawRequest(t, text)
 		signature, err := ParseRequest(request)
 		require.NoError(t, err)
-		assert.Equal(t, expected, model.CodeOf(strict.Verify(request, signature, exampleSecret, "johnsmith", now)), text)
+		code := model.CodeOf(strict.Verify(request, signature, exampleSecret, "johnsmith", now))
+		assert.Equal(t, expected, code, text)
 	}
 }
 
