@@ -37,6 +37,7 @@ The gateway and `bucket quota` refuse them before format 6, so no program sent s
 | `TestDeleteFreesAFullDestinationBehindWaitingUploads` | The deleted object differs from the uploads | Needed: equal content now counts as a rename, which has its own test |
 | `TestCollectionIsTurnedOffWhileTheRestartedGroupWaits` | The members start 2 s late | Stricter: that is the timing at which it had failed |
 | `TestSurplusOwnerStaysUntilTheOthersHaveConfirmed` | The owners also report a verification | As strict |
+| The abandoned upload in `nginx_confirmation_test.go` | The client sends until nginx stops reading, instead of 250,000 bytes | As strict: it waits for the state that it had assumed, and the whole body must still cross the link |
 | `TestPlanOfAKey` | The index reports a change during the run | The same plans are expected |
 | `field_numbers.txt` | Three lines are gone | No release had those fields |
 
