@@ -1,8 +1,8 @@
-"""A retirement that changes the erasure code fills the remaining disks, and uploads get 503.
+"""A retirement that changes the erasure code fills the remaining disks, including the space for uploads.
 
-Three zones with four hosts each are 40% full of coded photos. One zone is retired (--control: none), so the stripes are
-rewritten into 6+6 on the other two, where they would take 70% of the disks. The grace period is 15 min.
-Expected: every disk keeps at least 7% free, and uploads succeed.
+Three zones with four hosts each are 62% full of photos in the code 7+5 (--control: replicated ones). One host is
+retired, so every stripe is rewritten into 5+4. The grace period is 15 min.
+Expected: no disk is over 96% full, and uploads succeed.
 """
 import os
 import time
@@ -18,13 +18,15 @@ def list_used_percents(cluster: CodedDeployment) -> list[int]:
 
 
 with CodedDeployment() as cluster:
-    cluster.create_topology([{"host": f"host-{number}", "capacity": "32MiB"} for number in range(1, 10)])
-    for batch, count in enumerate([270] if IS_CONTROL else [198, 150, 108, 72, 48, 36]):
+    cluster.create_topology([{"zone": zone, "host": f"{zone}-{number}", "capacity": "32MiB"}
+                             for zone in "abc" for number in range(4)])
+    for batch, count in enumerate([300] if IS_CONTROL else [280, 168, 91]):
         cluster.put_photos(f"photo-{batch}-", count, "STANDARD" if IS_CONTROL else "STANDARD_IA")
         cluster.code_objects()
     time.sleep(8)
     used_before = list_used_percents(cluster)
-    print(cluster.run("node", "retire", "data-8", "data-9", check=True).stdout, flush=True)
+    cluster.run("background", "gc-grace", "15m", check=True)
+    cluster.run_logged("node", "retire", "data-12", check=True)
     client, errors = cluster.make_client(), []
     for attempt in range(60):
         time.sleep(1)
@@ -32,7 +34,7 @@ with CodedDeployment() as cluster:
         if attempt % 5 == 0:
             print(used, len(errors), flush=True)
         try:
-            client.put_object(Bucket="photos", Key="probe", Body=os.urandom(270_000))
+            client.put_object(Bucket="photos", Key="probe", Body=os.urandom(50_000))
         except ClientError as error:
             errors.append(str(error))
         if len(errors) == 10:
