@@ -14,3 +14,5 @@ One request cannot test a condition such as `aws:Referer`, so such a statement p
 **Test.** `TestPolicyOfTheTargetMustPublishNoPrivateObject`.
 
 **Rejected.** The unsigned request alone, which misses every object behind a `Referer` or an address. Reporting every conditional grant, with which a copied policy could never pass.
+
+**Correction.** An independent test of this fix found that one policy could differ from itself, because MinIO returns every condition value as a list. The values are now compared as sets of strings.

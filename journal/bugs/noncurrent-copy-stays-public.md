@@ -14,3 +14,10 @@ the change closely, or if the source changed or destroyed a noncurrent version.
 **Test.** `TestHiddenVersionLeavesNoPublicCopy` in `test/mirror`.
 
 **Rejected.** Doing so after every upload, which would double the requests of the usual case. So an overwrite in a source without versioning leaves the former copy's ACL.
+
+**Corrections.** An independent test of this fix found two faults.
+
+- MinIO ignores the version ID of an ACL request, and answers `NoSuchKey` behind a delete marker, so every delete there failed for ever. That answer now counts as a version that is not public.
+  The test is `TestDeleteSucceedsAtAStoreThatIgnoresTheVersionOfAnACL`.
+- A mirror that lagged skipped the step, because it dropped a task that an earlier sync had covered, and because a later upload hid a delete. Such a task now runs, at the cost of one comparison, and a delete
+  is noted when the log is read. The test is `TestNoncurrentCopyIsRestrictedAlthoughTheMirrorLags`.

@@ -136,6 +136,9 @@ func TestPolicyOfTheTargetMustPublishNoPrivateObject(t *testing.T) {
 		deny     = `{"Effect": "Deny", "Principal": "*", "Condition": {"IpAddress": {"aws:SourceIp": "192.0.2.1"}}}`
 		grant    = "<Grant><Grantee><URI>global/AllUsers</URI></Grantee><Permission>READ</Permission></Grant>"
 	)
+	allowReferers := func(values string) string {
+		return allow + `, "Condition": {"StringLike": {"aws:Referer": ` + values + `}}}`
+	}
 	for _, test := range []struct {
 		sourceGrants, source, target string
 		expectedCount                int64
@@ -152,6 +155,10 @@ func TestPolicyOfTheTargetMustPublishNoPrivateObject(t *testing.T) {
 		{"", public, public, 0},
 		{"", public, referred, 0},
 		{"", referred, referred, 0},
+		{"", allowReferers(`["a"]`), allowReferers(`"a"`), 0},
+		{"", allowReferers(`["a", "b"]`), allowReferers(`["b", "a"]`), 0},
+		{"", allowReferers(`["true", "1"]`), allowReferers(`[true, 1]`), 0},
+		{"", allowReferers(`["a"]`), allowReferers(`["a", "b"]`), 1},
 		{"", public + "," + deny, public + "," + deny, 0},
 	} {
 		report := runMockCheck(t, Options{

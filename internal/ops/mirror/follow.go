@@ -232,7 +232,9 @@ func (m *mirror) storePage(ctx context.Context, page changelog.Page, getRequestT
 			}
 			added.OverwrittenAfter = min(added.OverwrittenAfter, changed.BatchTime)
 			added.ChangesACL = added.ChangesACL || changed.ChangesACL
-			added.MayHideVersion = added.MayHideVersion || changed.MayHideVersion
+			source := sources[name.Bucket]
+			isDestroyed := changed.IsPlainDelete && (source == nil || source.Versioning != model.VersioningEnabled)
+			added.MayHideVersion = added.MayHideVersion || changed.MayHideVersion || isDestroyed
 			mayHaveReturned[name] = mayHaveReturned[name] || !changed.IsPlainDelete
 		}
 		for _, added := range tasks {

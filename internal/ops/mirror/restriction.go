@@ -86,8 +86,9 @@ func (d *destination) restrictVersion(ctx context.Context, target location, vers
 			Bucket: &target.bucket, Key: &target.key, VersionId: version, ACL: types.ObjectCannedACLPrivate,
 		})
 	}
-	if getErrorCode(err) == string(model.CodeNoSuchVersion) {
-		return nil // It has expired meanwhile.
+	// The version has expired meanwhile. MinIO has no ACLs, ignores the version ID, and answers for the delete marker.
+	if code := getErrorCode(err); code == string(model.CodeNoSuchVersion) || code == string(model.CodeNoSuchKey) {
+		return nil
 	}
 	return err
 }

@@ -2,12 +2,16 @@ package mirror
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/indexcmd"
 )
 
 func TestCopyBecomesPrivateAlthoughItsUploadFails(t *testing.T) {
@@ -80,6 +84,80 @@ func TestDelayedCopyThatAPolicyPublishesIsHiddenOrReported(t *testing.T) {
 			})
 			time.Sleep(5 * logReadDuration)
 			s.runLocked(func() { require.Empty(t, s.destination, test) })
+		})
+	}
+}
+
+// serveNoncurrentCopy lists one noncurrent version of each key, and passes the requests for its ACL to serveACL.
+func (s *mockSites) serveNoncurrentCopy(serveACL http.HandlerFunc) {
+	s.runLocked(func() {
+		s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+			switch query := request.URL.Query(); {
+			case query.Has("versions"):
+				fmt.Fprintf(writer, "<ListVersionsResult><Version><Key>%s</Key><VersionId>1</VersionId></Version>"+
+					"</ListVersionsResult>",
+					query.Get("prefix"))
+			case query.Has("versionId"):
+				serveACL(writer, request)
+			default:
+				return false
+			}
+			return true
+		}
+	})
+}
+
+func TestDeleteSucceedsAtAStoreThatIgnoresTheVersionOfAnACL(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		s.changeAndWait("photo", "content")
+		s.serveNoncurrentCopy(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(http.StatusNotFound)
+			fmt.Fprint(writer, "<Error><Code>NoSuchKey</Code></Error>")
+		})
+		s.changeAndWait("photo", "")
+		s.runLocked(func() { require.Zero(t, s.report.FailedCount) })
+		require.Zero(t, countTasks(m))
+	})
+}
+
+func TestNoncurrentCopyIsRestrictedAlthoughTheMirrorLags(t *testing.T) {
+	t.Parallel()
+	for name, changeKey := range map[string]func(*mockSites, *mirror){
+		"upload after a delete": func(s *mockSites, _ *mirror) {
+			s.changeSource("photo", "")
+			s.changeSource("photo", "second")
+		},
+		"task that an earlier sync has covered": func(s *mockSites, m *mirror) {
+			m.keys.recordSync(objectName{Bucket: "photos", Key: "photo"}, math.MaxUint64)
+			s.runLocked(func() {
+				s.appendCommand(indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{
+					Target: indexcmd.ObjectKey{Bucket: 1, Key: "photo"}, Version: 1,
+				}})
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, m, stop := startMockMirror(t, 0)
+				defer stop()
+				s.changeAndWait("photo", "first")
+				var writtenACL string
+				s.serveNoncurrentCopy(func(writer http.ResponseWriter, request *http.Request) {
+					if request.Method == http.MethodPut {
+						writtenACL = request.Header.Get("X-Amz-Acl")
+						return
+					}
+					fmt.Fprint(writer, "<AccessControlPolicy><AccessControlList><Grant><Grantee><URI>", allUsersURI,
+						"</URI></Grantee></Grant></AccessControlList></AccessControlPolicy>")
+				})
+				synctest.Wait()
+				changeKey(s, m)
+				time.Sleep(2 * logReadDuration)
+				s.runLocked(func() { assert.Equal(t, "private", writtenACL) })
+			})
 		})
 	}
 }

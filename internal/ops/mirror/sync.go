@@ -107,10 +107,12 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 		if delayedAt := loaded.getFirstDelayTime(); delayedAt != 0 {
 			s.firstDelayedAt = min(delayedAt, cmp.Or(s.firstDelayedAt, delayedAt))
 		}
-		if loaded.lane != laneChanges || loaded.sequence > syncedSequence {
+		// The sync that has covered a task did not know its MayHideVersion, and has left the noncurrent copies.
+		isCovered := loaded.lane == laneChanges && loaded.sequence <= syncedSequence
+		if !isCovered || loaded.MayHideVersion {
 			isNeeded, failureCount = true, max(failureCount, loaded.FailureCount)
 			s.mayBeEqual = s.mayBeEqual || (loaded.lane != laneChanges && !loaded.IsFirstCopy) ||
-				loaded.wasInterrupted
+				loaded.wasInterrupted || isCovered
 			s.changesACL = s.changesACL || loaded.ChangesACL || loaded.lane == laneHeld
 			s.mayHideVersion = s.mayHideVersion || loaded.MayHideVersion
 			s.ifAbsent = s.ifAbsent && loaded.IfAbsent

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"reflect"
 	"slices"
@@ -20,7 +21,24 @@ type statement struct {
 	Principal        any
 	Effect           string
 	Action, Resource oneOrMany[wildcardPattern]
-	Condition        map[string]map[string]any
+	Condition        conditionSet
+}
+
+// conditionSet has the values of each operator and key.
+type conditionSet map[string]map[string]conditionValues
+
+// conditionValues is a set of texts, because a store may return a single value as a list, a list in another order,
+// and a number or a Boolean as a string.
+type conditionValues map[string]bool
+
+func (v *conditionValues) UnmarshalJSON(data []byte) error {
+	var values oneOrMany[any]
+	err := json.Unmarshal(data, &values)
+	*v = conditionValues{}
+	for _, value := range values {
+		(*v)[fmt.Sprint(value)] = true
+	}
+	return err
 }
 
 // Policy has no statement if the bucket has none.
@@ -97,7 +115,7 @@ func (r Reads) MayAllow() bool { return len(r.allows) > 0 }
 // AllowsEveryone reports whether a statement certainly grants the read to every client. Another may deny it.
 func (r Reads) AllowsEveryone() bool { return r.allowsUnder(nil) }
 
-func (r Reads) allowsUnder(condition map[string]map[string]any) bool {
+func (r Reads) allowsUnder(condition conditionSet) bool {
 	return slices.ContainsFunc(r.allows, func(s statement) bool {
 		return s.namesEveryone() && r.appliesExactly(s) &&
 			(len(s.Condition) == 0 || reflect.DeepEqual(s.Condition, condition))
