@@ -10,8 +10,11 @@ version the tag of a lifecycle rule with a short expiry.
 **Fix.** From format 6 on, the index refuses such a key's change of tags if it would displace a state, or make a further rule for noncurrent versions match. A change of the ACL, by any key, displaces no state
 with removed tags.
 
-**Cost.** Such a key changes one version's tags at most 8 times, until a lifecycle rule expires the former ones. If all 8 states have removed tags, a change of the ACL stores no state, so `undo` reports that interval as unknown.
+**Cost.** Such a key changes one version's tags at most 8 times, until a lifecycle rule expires the former ones. If all 8 states have removed tags, changes of the ACL keep their longest state as a ninth.
 
 **Tests.** `TestKeyWithoutDestructionDisplacesNoFormerTags` and `TestKeyWithoutDestructionSelectsNoRuleThatExpiresVersions`.
 
 **Rejected.** Refusing the change of an ACL too, since an application must always be able to make a photo private. An unbounded history, which every lookup of the version would carry.
+
+**Correction.** The first fix had no ninth state. An independent test showed that `undo` then could not take back a public ACL after eight changes of a tag.
+The test is `TestACLChangeKeepsTheLongestStateBesideTheRemovedTags`.

@@ -49,7 +49,8 @@ func (o *Object) RecordAttributeChange(changedAt int64, newTags []Pair, keepsFor
 }
 
 // RecordACLChange is RecordAttributeChange for a change that keeps the tags. It drops no state with removed tags, so
-// that the right to set an ACL destroys none. It needs Format6.
+// that the right to set an ACL destroys none. It keeps the longest of the other states even beyond the limits, so
+// that an undo can return to the former ACL. It needs Format6.
 func (o *Object) RecordACLChange(changedAt int64, keepsFormer bool) {
 	o.recordChange(changedAt, o.Attributes.Tags, keepsFormer, true)
 }
@@ -86,7 +87,7 @@ func (o *Object) recordChange(changedAt int64, newTags []Pair, keepsFormer, spar
 	}
 	for len(history.Former) > MaxFormerAttributesCount ||
 		(len(history.Former) > 1 && len(history.appendEncoding(nil)) > maxFormerAttributesSize) {
-		durations := make([]int64, len(history.Former))
+		durations, droppableCount := make([]int64, len(history.Former)), len(history.Former)
 		for index, former := range history.Former {
 			durations[index] = former.ReplacedAt - max(former.SetAt, o.GetWriteTime())
 			coversInversion := func(later FormerAttributes) bool {
@@ -96,8 +97,11 @@ func (o *Object) recordChange(changedAt int64, newTags []Pair, keepsFormer, spar
 				durations[index] = former.SetAt - former.ReplacedAt // The undo of release 0.4.0 needs this state.
 			}
 			if sparesRemovedTags && former.HasRemovedTags {
-				durations[index] = math.MaxInt64
+				durations[index], droppableCount = math.MaxInt64, droppableCount-1
 			}
+		}
+		if droppableCount <= 1 {
+			break
 		}
 		shortest := slices.Index(durations, slices.Min(durations))
 		history.Former = slices.Delete(history.Former, shortest, shortest+1)

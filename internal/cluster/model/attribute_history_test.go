@@ -32,3 +32,23 @@ func TestAttributeHistoryIsBoundedAndKeepsTheLongestState(t *testing.T) {
 		}
 	}
 }
+
+func TestACLChangeKeepsTheLongestStateBesideTheRemovedTags(t *testing.T) {
+	object := Object{Attributes: Attributes{Tags: []Pair{{Name: "step", Value: "first"}}}}
+	for index := range int64(MaxFormerAttributesCount) {
+		tags := []Pair{{Name: "step", Value: string(rune('a' + index))}}
+		object.RecordAttributeChange(1+index, tags, true)
+		object.Attributes.Tags = tags
+	}
+	withRemovedTags := object.History.Former
+	for index := range int64(4 * MaxFormerAttributesCount) {
+		object.RecordACLChange(1000+index, true)
+		object.Attributes.IsPublic = !object.Attributes.IsPublic
+
+		attributes, _, isKnown := object.FindAttributesAt(500)
+		require.True(t, isKnown)
+		require.False(t, attributes.IsPublic)
+		require.LessOrEqual(t, len(object.History.Former), MaxFormerAttributesCount+1)
+		require.Subset(t, object.History.Former, withRemovedTags)
+	}
+}

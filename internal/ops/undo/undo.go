@@ -166,7 +166,7 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 		if plan.source != 0 && (plan.isCommitted() || needsManifest) {
 			withSource = append(withSource, plan)
 		}
-		if plan.newest.Origin.UndoTarget == u.prefix.Time {
+		if u.hasAddedVersion(plan.newest.Origin, plan.newest.ModifiedAt) {
 			u.recordAddedVersion(plan.newest.ModifiedAt)
 		}
 	}
@@ -248,6 +248,11 @@ func (u *undoer) checkHiddenKeys(ctx context.Context, plans []*keyPlan) error {
 	return err
 }
 
+// hasAddedVersion excludes a version from before the target, to which `restore --until` has only returned its tags.
+func (u *undoer) hasAddedVersion(origin model.VersionOrigin, modifiedAt int64) bool {
+	return origin.UndoTarget == u.prefix.Time && modifiedAt > u.prefix.Time
+}
+
 // recordAddedVersion takes a time in milliseconds since the Unix epoch.
 func (u *undoer) recordAddedVersion(modifiedAt int64) {
 	before := time.UnixMilli(modifiedAt - 1).UTC()
@@ -324,7 +329,7 @@ func (u *undoer) visitPlans(ctx context.Context, plans []*keyPlan, visit func(_ 
 	for index, plan := range plans {
 		newest, source := versions[2*index], versions[2*index+1]
 		exists := newest != nil && !newest.IsDeleteMarker
-		if newest != nil && newest.Origin.UndoTarget == u.prefix.Time {
+		if newest != nil && u.hasAddedVersion(newest.Origin, newest.ModifiedAt) {
 			u.recordAddedVersion(newest.ModifiedAt) // The answer to its commit may have been lost.
 		}
 		switch {

@@ -123,6 +123,9 @@ func (t *Transaction) applySelfCopy(key keyState, source indexcmd.SelfCopy, obje
 	if t.Format >= model.Format6 && source.ChecksTags && !slices.Equal(row.Attributes.Tags, source.ExpectedTags) {
 		return errTagsChanged
 	}
+	if t.Format >= model.Format6 {
+		object.Origin.UndoTarget = row.Origin.UndoTarget // The copy has the content that was brought back.
+	}
 	if source.KeepsTags {
 		attributes := object.Attributes
 		attributes.Tags = row.Attributes.Tags

@@ -10,9 +10,7 @@ import (
 // may have deleted on purpose. It precedes the writes of m.
 func (t *Transaction) recordRevival(m *mutation) {
 	version := m.added
-	// With versioning enabled, an edited version still has the record of the removed tags.
-	if m.edited != nil && t.isRewindCommand() && m.setsTags && len(m.edited.Attributes.Tags) > 0 &&
-		m.key.bucket.Versioning != model.VersioningEnabled {
+	if m.edited != nil && t.isRewindCommand() && m.setsTags && len(m.edited.Attributes.Tags) > 0 {
 		version = &m.edited.Object
 	}
 	if t.Format < model.Format6 || version == nil || version.IsDeleteMarker {
