@@ -3,6 +3,7 @@ package mirror
 
 import (
 	"os/exec"
+	"slices"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -46,8 +47,13 @@ func startSites(t *testing.T, sourceOptions harness.Options) (s *sites, second *
 }
 
 func (s *sites) newMirrorCommand(arguments ...string) *exec.Cmd {
-	command := s.source.NewCommand(s.source.Dev.Executable,
-		append([]string{"mirror", "--name", "second", "--dir", s.directory, "--to", s.endpoint}, arguments...)...)
+	defaults := []string{"mirror", "--name", "second"}
+	for flag, value := range map[string]string{"--dir": s.directory, "--to": s.endpoint} {
+		if !slices.Contains(arguments, flag) { // The command refuses a repeated flag.
+			defaults = append(defaults, flag, value)
+		}
+	}
+	command := s.source.NewCommand(s.source.Dev.Executable, append(defaults, arguments...)...)
 	command.Env = append(command.Env, "GORACE=halt_on_error=1",
 		"AWS_ACCESS_KEY_ID="+s.credentials.AccessKeyID, "AWS_SECRET_ACCESS_KEY="+s.credentials.SecretAccessKey)
 	return command
