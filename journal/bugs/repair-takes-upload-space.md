@@ -13,6 +13,8 @@ The check of `replicas` counted the blobs' bytes, and not the used space.
 **Fix.** Every copy that the dispatcher begins is charged to `spaceBudget`, which keeps 10% of each disk for uploads, for partitions and for the slots of stripes.
 
 - A repair or a retirement whose planned receiver has no room goes to another node.
+  At first a slot did so only for a repair, and a second independent test found that one disk over 90% stopped the retirement of any node with fragments.
+  A retiring slot now goes to any member with room that does not reduce its group's spread.
 - A last copy gets exactly one more from the reserve, on the emptiest disk. Other moves leave the space for those copies.
 - Substitutes begin no copy. The dispatcher turns one into an owner when it fits.
 - `replicas` asks the same budget, and the status names the partitions that wait for space.
@@ -20,7 +22,7 @@ The check of `replicas` counted the blobs' bytes, and not the used space.
 **Cost.** A cluster that cannot hold all copies within 90% stays `DEGRADED` until it gets more space, where it used to fill up. Such a retirement waits.
 
 **Tests.** `TestNoMoveTakesTheUploadReserve`, `TestLastCopiesGetOneMoreCopyBeforeAnyOtherRepair`, `TestRepairGoesAroundANodeWithoutRoom`,
-`TestHigherReplicaCountCountsAllUsedSpace`, and `TestNearlyFullClusterRefillsAReplacedDisk` for the exception.
+`TestRetirementOfSlotsGoesAroundANodeWithoutRoom`, `TestHigherReplicaCountCountsAllUsedSpace`, and `TestNearlyFullClusterRefillsAReplacedDisk` for the exception.
 
 ## Rejected
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/ring/ringtest"
 	"photostore/internal/cluster/statusapi"
@@ -105,6 +106,25 @@ func TestRepairGoesAroundANodeWithoutRoom(t *testing.T) {
 	f.stopNodes(6)
 	f.runFor(3 * repairDelay)
 	require.True(t, f.hasAllVerifiedCopies())
+	require.LessOrEqual(t, len(crowded.copies), vnodeCount)
+}
+
+func TestRetirementOfSlotsGoesAroundANodeWithoutRoom(t *testing.T) {
+	t.Parallel()
+	f := newCodedFleet(t, 64, 21)
+	crowded := f.getNode(1)
+	crowded.report.CapacityBytes, crowded.report.FreeBytes = 1000*bytesPerVnode, 70*bytesPerVnode
+	for _, node := range f.nodes[1:] {
+		node.report.CapacityBytes, node.report.FreeBytes = 1000*bytesPerVnode, 900*bytesPerVnode
+	}
+	vnodeCount, retiringID := len(crowded.copies), f.getNodeID(4)
+	f.applyChange(ring.Change{Retire: []model.NodeID{retiringID}})
+	f.runUntil(settleTimeout, func() bool {
+		status := f.getStatus()
+		require.Equal(t, statusapi.SafetySafe, status.Safety)
+		require.True(t, status.Groups.ToleratesZoneAndHost)
+		return f.view.Map.GetNode(retiringID).State == ring.NodeRetired
+	})
 	require.LessOrEqual(t, len(crowded.copies), vnodeCount)
 }
 
