@@ -131,15 +131,20 @@ func (c *finishRestoreCommand) runSteps(
 	if err := checkLockedLosses(report.Dropped); err != nil {
 		return fmt.Errorf("%w; until then, only `photostore collection on --force` reclaims space", err)
 	}
+	needsRewrite := false
 	if !status.Settings.CollectionEnabled {
-		if err := waitForVerifiedCopies(ctx, client); err != nil {
+		if needsRewrite, err = waitForVerifiedCopies(ctx, client); err != nil {
 			return err
 		}
 	}
-	if err := enableCollection(ctx, client, report.Salvage, false); err != nil {
+	if err := enableCollection(ctx, client, report.Salvage, needsRewrite); err != nil {
 		return err
 	}
 	fmt.Fprintln(output, "Garbage collection is on.")
+	if needsRewrite {
+		fmt.Fprintln(output, "Some stripe groups lack too many verified fragments for a repair. Their intact blobs "+
+			"now enter new stripes; `photostore status` shows SAFE when that has ended.")
+	}
 	return nil
 }
 
@@ -159,12 +164,22 @@ func waitForDataNodes(ctx context.Context, client *metaclient.Client) (status *s
 	return status, err
 }
 
-func waitForVerifiedCopies(ctx context.Context, client *metaclient.Client) error {
-	return waitWithProgress(ctx, func() (*ring.Map, error) { return client.RefreshMap(ctx) },
+// waitForVerifiedCopies returns when collection may start. needsRewrite means that groups remain unverified, because
+// their damaged stripes may be undecodable, and no stripe is rewritten while collection is off.
+func waitForVerifiedCopies(ctx context.Context, client *metaclient.Client) (needsRewrite bool, err error) {
+	err = waitWithProgress(ctx, func() (*ring.Map, error) { return client.RefreshMap(ctx) },
 		func(placementMap *ring.Map) (string, bool, error) {
+			if placementMap.CheckCollectionSafety() == nil {
+				return "", true, nil
+			}
+			if placementMap.LacksOnlyUnreadableGroups() {
+				status, statusErr := requestStatus(ctx, client)
+				needsRewrite = statusErr == nil && status.Coding != nil && status.Coding.DamagedStripes > 0
+			}
 			count := placementMap.CountPartitionsBelow(placementMap.GetReplicaCount())
 			message := selectText(count > 0, fmt.Sprint(count, " partitions"), "some stripe groups") +
 				" still lack verified copies (see `photostore status`); `photostore open` need not wait for them"
-			return message, placementMap.CheckCollectionSafety() == nil, nil
+			return message, needsRewrite, nil
 		})
+	return needsRewrite, err
 }

@@ -18,6 +18,10 @@ members of a stripe with fewer.
 - If no group has enough nodes for a full stripe, as when three of seven are dead, each survivor gets a stripe of its own. The encoder draws an ID that
   puts it on N nodes. Its padding keeps it in the queue, so it enters a full stripe when nodes have joined.
 
+A second independent test found that `finish-restore` never ended with such a stripe: it waited for the groups before it turned collection on, and their
+rewrite waits for collection. It now turns collection on if there are damaged stripes, every partition is verified, and every unverified group is unreadable.
+That loses nothing, because no node deletes an indexed fragment of a group that is at risk.
+
 **Cost.** While a group is unreadable, the rewrites after deletes are not batched. The lost members stay in the queue, and are tried every 10 s
 until they are dropped. Their stripe stays damaged as long, so `check-erased` names it, rightly: it holds the survivors' former fragments.
 A stripe with one member takes three times its size with 4+2, and six times with 7+5.
@@ -25,5 +29,5 @@ A stripe with one member takes three times its size with 4+2, and six times with
 **Alternatives and wrong guesses.** Naming a member in the command would damage that member's new stripe at each repetition. Returning the
 survivors to replicas would take less space than single members, but invariant I2 forbids it.
 
-**Test.** `TestUndecodableStripeIsQueuedForARewrite`, `TestQueuedFragmentRewritesOnlyItsOwnStripe`, `TestRewriteDoesNotWaitWhileAGroupIsUnreadable`,
+**Test.** `TestFinishRestoreEndsWithUndecodableStripes`, `TestUndecodableStripeIsQueuedForARewrite`, `TestQueuedFragmentRewritesOnlyItsOwnStripe`, `TestRewriteDoesNotWaitWhileAGroupIsUnreadable`,
 `TestOnlyARewriteContinuesWithoutAnUnreadableMember`, `TestSurvivorsGetAStripeEachOnTooFewNodesForAFullOne` and `TestStripeWithOneMemberAvoidsSlotsOfTheSameNode`.

@@ -153,6 +153,13 @@ func (m *Map) countDamagedGroups() (incompleteCount, unreadableCount int) {
 	return incompleteCount, unreadableCount
 }
 
+// LacksOnlyUnreadableGroups reports whether CheckCollectionSafety objects only to groups that have too few verified
+// fragments to decode. Collection deletes no indexed fragment of such a group from any node (IsGroupAtRisk).
+func (m *Map) LacksOnlyUnreadableGroups() bool {
+	incompleteCount, unreadableCount := m.countDamagedGroups()
+	return unreadableCount > 0 && unreadableCount == incompleteCount && m.CountPartitionsBelow(m.GetReplicaCount()) == 0
+}
+
 // CountToleratedOwners returns the number of its owners whose loss a new stripe of the group survives.
 func (m *Map) CountToleratedOwners(group Group) int {
 	var paths []DomainPath
