@@ -132,7 +132,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if len(response.DoubtfulNodes) > 0 {
 		fmt.Fprintf(c.getReportOutput(), "Restored the index at log entry %d. It may lack acknowledged changes, "+
 			"because %s did not answer.\n", response.LogIndex, strings.Join(response.DoubtfulNodes, ", "))
-		c.Open = true // The flag asks for service, and the log is probably whole.
+		// The flag asks for service, and the log is probably whole. It does not end the closure of an earlier restore.
+		c.Open = c.Open || !response.WasClosed
 	}
 	if response.LogEndedAt != 0 {
 		c.printEarlyEnd(time.UnixMilli(response.LogEndedAt))

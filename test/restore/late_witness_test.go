@@ -2,6 +2,7 @@ package restore
 
 import (
 	"errors"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -49,6 +50,24 @@ func TestRestoreWithoutSilentNodesStartsALineage(t *testing.T) {
 	}
 	c.Run("finish-restore")
 	c.requireSalvagedObject("later", content)
+}
+
+func TestRestoreWithoutSilentNodesKeepsTheClusterClosed(t *testing.T) {
+	c, _, later, _ := startClusterWithMovedLog(t)
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.Run("backup", backup)
+	c.WipeMetadata()
+	c.Run("restore", "--accept-loss", backup)
+	c.waitForLogNodes(later)
+	// The second restore needs a checkpoint of the new lineage.
+	c.replaceCheckpoint()
+	c.replaceCheckpoint()
+	c.WipeMetadata()
+
+	report := c.Run("restore", "--give-up-silent-nodes")
+	require.Contains(t, report, "It may lack acknowledged changes")
+	require.Contains(t, report, "the cluster is closed to clients")
+	require.True(t, c.GetStatus().Settings.IsClosed)
 }
 
 // The data nodes return to old disks together, so only the gateway knows of the later entries.

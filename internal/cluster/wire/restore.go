@@ -84,6 +84,8 @@ type RestoreResponse struct {
 	IsRepeated bool `cbor:"542,keyasint,omitempty"`
 	// DoubtfulNodes names the data nodes that RestoreRequest.GivesUpSilentNodes has given up.
 	DoubtfulNodes []string `cbor:"730,keyasint,omitempty"`
+	// WasClosed means that the rebuilt state was already closed to clients, by an earlier restore.
+	WasClosed bool `cbor:"1521,keyasint,omitempty"`
 }
 
 // SecretText is a string that does not appear in logs.

@@ -145,7 +145,7 @@ func (r *restorer) stageState(
 		}
 		position, err = rebuilt.Index.Checkpoint(stagedDirectory)
 		response.IsExact, response.LogIndex = rebuilt.HasWholeLog, position.Index
-		response.DoubtfulNodes = rebuilt.DoubtfulNodes
+		response.DoubtfulNodes, response.WasClosed = rebuilt.DoubtfulNodes, rebuilt.Index.GetSettings().IsClosed
 		if err != nil || !rebuilt.HasWholeLog {
 			return err
 		}
