@@ -8,11 +8,11 @@ An independent review read every line of an existing test that changed after com
 |---|---|---|
 | `TestRollingUpgradeKeepsEveryAnswerRight` | Only two of the four orders started from the previous release, and the data nodes were never last | All four, from both releases |
 | `TestWriteArchive` | The archives of format 5 were rightly replaced by those of release 0.5.0, so no default test opened a stored stripe, lock or event queue | It also writes, opens and restores an archive with the features |
-| The tests that a feature needs format 6 | They still showed the refusal in format 4, so a gate on format 5 would have passed | They use format 5, but see the finding below |
+| The tests that a feature needs format 6 | They still showed the refusal in format 4, so a gate on format 5 would have passed | They use format 5 |
 | `TestStatusNamesEachProcessThatBlocksTheUpgrade` | It accepted either release's name for both | Each release has its text |
 | `TestNodesRefuseEachOthersLogDirectoriesAndSurviveTheLossOfAll` | The first start's log line satisfied the check of the directory in use | It reads the log from the restart on |
 
-**Finding.** In format 5, `TestObjectLockNeedsVersioningAndFormat6` failed: the state machine applied the lock and the quota of `UpdateBucket` from format 5 on, and release 0.5.0 ignores both.
+**Finding.** In format 5, `TestObjectLockNeedsVersioningAndFormat6` failed: the state machine applied the lock and the quota of `UpdateBucket` from format 5 on, and release 0.5.0 ignores both. That gate is now on format 6, and the test uses format 5.
 The gateway and `bucket quota` refuse them before format 6, so no program sent such a command.
 
 ## Tests that required the bug

@@ -130,6 +130,7 @@ func (c *nodeChange) formatOutcome(placementMap *ring.Map, ids []model.NodeID, n
 		}
 	}
 	for _, message := range slices.Sorted(maps.Keys(namesByMessage)) {
+		slices.Sort(namesByMessage[message])
 		lines += fmt.Sprintf("%s: %s\n", strings.Join(slices.Compact(namesByMessage[message]), ", "), message)
 	}
 	return lines

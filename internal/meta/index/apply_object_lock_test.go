@@ -203,7 +203,7 @@ func TestEachNewVersionGetsTheRequestedOrTheDefaultRetention(t *testing.T) {
 
 func TestObjectLockNeedsVersioningAndFormat6(t *testing.T) {
 	t.Parallel()
-	f := lockFixture{fixture: newFixtureWithFormat(t, 1, model.Format4)}
+	f := lockFixture{fixture: newFixtureWithFormat(t, 1, model.Format5)}
 	enabled := model.BucketLock{IsEnabled: true}
 	f.bucket = f.createBucket(model.Bucket{Name: "photos", Lock: enabled})
 	f.requireCommit(buildLockUpdate(f.bucket, enabled))

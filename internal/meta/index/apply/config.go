@@ -223,7 +223,7 @@ func (t *Transaction) updateBucket(command *indexcmd.UpdateBucket) error {
 		}
 		bucket.Notifications = command.Notifications
 	}
-	if t.Format >= model.Format5 {
+	if t.Format >= model.Format6 {
 		assignIfSet(&bucket.Lock, command.Lock)
 		bucket.Lock.IsEnabled = bucket.Lock.IsEnabled || previous.Lock.IsEnabled
 		assignIfSet(&bucket.Quota.Bytes, command.QuotaBytes)
