@@ -21,7 +21,3 @@ def start_mirror(source: Cluster, endpoint: str, credentials: dict[str, str], *b
 
 def get_mirror_status(source: Cluster, directory: str = "queue") -> dict[str, Any]:
     return next(mirror for mirror in source.get_status()["mirrors"] if mirror["dir"].endswith(directory))
-
-
-def count_keys(client: Any) -> int:
-    return sum(page["KeyCount"] for page in client.get_paginator("list_objects_v2").paginate(Bucket="photos"))

@@ -58,9 +58,9 @@ class ProcessGroup:
     def is_reported_recoverable(self) -> bool:
         return "can restore the exact index" in self.get_status_text()
 
-    def create_key(self, name: str, bucket: str, *flags: str) -> tuple[str, str]:
+    def create_key(self, name: str, bucket: str) -> tuple[str, str]:
         """Returns the ID and the secret of a new access key that may read and write bucket."""
-        result = self.run("key", "create", name, "--json", "--read", bucket, "--write", bucket, *flags, check=True)
+        result = self.run("key", "create", name, "--json", "--read", bucket, "--write", bucket, check=True)
         key = json.loads(result.stdout)
         return key["access_key_id"], key["secret_access_key"]
 
