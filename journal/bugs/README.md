@@ -326,7 +326,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Overload is not always shed as intended (open)](overload-shedding.md)
 - [The event of a backdated copy followed those of later edits](overtaken-copy-reverses-events.md)
 - [An overwrite that 0.1.0 acknowledged after the backup was never copied back](overwrite-of-format-1-stays-as-older.md)
-- [Overwrites fail on hard disks that have room (a limit)](overwrites-outrun-compaction.md)
+- [Overwrites fail on hard disks that have room (open)](overwrites-outrun-compaction.md)
 - [The copy back took its own version for a client's write](own-copy-counts-as-changed.md)
 - [A paced upload got 503 on a healthy cluster](paced-upload-counts-as-delay.md)
 - [Compaction and repair filled disks with padding](padded-copies-fill-disks.md)

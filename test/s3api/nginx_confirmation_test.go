@@ -191,7 +191,7 @@ func (s proxySetup) fillProxyBuffers(connection net.Conn) (size int) {
 		size += chunkSize
 		s.waitUntilAcknowledged(connection)
 		s.awaitEventLoop()
-		sockets, err := proc.NetTCP()
+		sockets, err := proc.NetTCP() //nolint:staticcheck // Its replacement needs a further module.
 		require.NoError(s.t, err)
 		for _, socket := range sockets {
 			isOfProxy := int(socket.LocalPort) == remote.Port && int(socket.RemPort) == local.Port

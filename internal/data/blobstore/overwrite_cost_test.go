@@ -3,6 +3,7 @@ package blobstore
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +16,7 @@ import (
 // checkOverwriteCost returns an error if the overwrites need more time than a hard disk has.
 // The estimate charges a seek for each read and write, and the transfer of each copied byte in both directions.
 // It assumes no page cache, and that flushes and the clients' bytes are free.
+// It runs on virtual time, because the store's clock decides how many writes a commit takes.
 func checkOverwriteCost(t *testing.T, options Options, overwritesPerSecond, seeksPerHole int) error {
 	const blobBytes, liveCount, overwriteCount = 50_000, 1600, 1200
 	seconds := overwriteCount / overwritesPerSecond
@@ -50,11 +52,13 @@ func checkOverwriteCost(t *testing.T, options Options, overwritesPerSecond, seek
 // A hole is charged one seek, for the file system's metadata.
 func TestHolesKeepUpWithOverwritesOfSmallBlobsOnAHardDisk(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkOverwriteCost(t, Options{FS: vfs.Default, Directory: t.TempDir()}, 80, 1))
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, checkOverwriteCost(t, Options{FS: vfs.Default, Directory: t.TempDir()}, 80, 1))
+	})
 }
 
 // docs/limits.md states this rate.
 func TestOverwritesOfSmallBlobsOnAHardDiskWithoutHoles(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkOverwriteCost(t, Options{FS: vfs.NewMem()}, 20, 0))
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, checkOverwriteCost(t, Options{FS: vfs.NewMem()}, 20, 0)) })
 }
