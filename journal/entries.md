@@ -198,6 +198,7 @@
 - [Checks beyond the bounds of P1](checks-beyond-the-bounds.md)
 - [The load generator](load-generator.md)
 - [Dependable tests](dependable-tests.md)
+- [The history check of release 0.6.0](history-check-of-0.6.0.md)
 - [What the fixes of release 0.6.0 cost the main job](cost-of-the-fixes-0.6.0.md)
 - [What is shared, and what only looks alike](shared-mechanisms.md)
 - [Emulated hard disks](emulated-hard-disks.md)

@@ -1,0 +1,14 @@
+# The history check of release 0.6.0
+
+An independent test wrote its own load and checker. The checker treats each key as an atomic register, and compares events, inventories, quotas and locks with the recorded requests. It must also find planted errors in each run.
+
+The faults are kills, pauses, partitions, the loss of a zone, power losses that drop unsynced writes, empty and rolled-back disks, emptied SSDs, replaced members, interrupted snapshots and restores,
+changes of the replica count and of weights, re-encryption, coding and a failing webhook.
+
+| Code | Runs | Result |
+|---|---|---|
+| Before the release's fixes | Nine on four layouts, with 239 faults and 419,000 requests | No lost data and no wrong answer |
+| After the last change to the servers | Four of 240 s: with SSDs, with two zones, plain and coded. They checked 116,367 operations | No violation |
+
+One process sends only 150 to 300 requests a second. The check has no wrong clocks, held requests, lifecycle rules, tags, ACLs, lossy restores or upgrades, and it searches for no single order of all keys.
+Directed tests, not this check, found the [bugs](bugs/README.md) of this release.
