@@ -102,5 +102,6 @@ The race detector covers the long seeded tests outside the index and salvage aga
 | `TestNginxDropsAnUploadAbandonedDuringALinkStall`, on 0.5.0 | nginx could read the whole body before the client's FIN arrived. It then rightly ended the request, and the link saw a part. A pause of 0.3 s before the FIN reproduces that. Load and larger kernel buffers, the first guesses, do not | The test sends until nginx stops reading, and passes with that pause |
 | `TestOverwritesOfSmallBlobsOnAHardDiskWithoutHoles`, with the race detector on busy cores | Its estimate of 55.7 s became 60.2 s in a run that was 80 times slower. That the store's clock split its commits is inferred | It runs on virtual time with the same estimate, and without the race detector, since it has one goroutine |
 | `TestCodedObjects`, in one of two runs with the race detector | An internal upload of `finish-restore` was idle for more than the test's grace period of 4 s. That it was decoding a blob of 8 MiB is inferred | The package runs only without the race detector again |
+| `bench-metadata.sh` and `bench-restore.sh`, in every run | The bulk load, which only benchmarks use, created its bucket outside a command, and the checks of a restore read the current command | The load creates the bucket by a command. `TestBulkLoad` covers it |
 | `TestReplicaCountChangesUnderLoad`, and a stall of 4 s at a load average of 200 | Unknown. Neither left an assertion or a trace, and neither was reproduced | None beyond the new arrangement |
 | A crash of the mirror's tests | Pebble pools a channel across `synctest` bubbles | None. The tests still avoid that path by their block size |

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
 )
@@ -15,7 +16,8 @@ func (t *Transaction) RecordBulkLoad(
 	bucket string, objectCount int, generation model.Generation, digests []model.Digest, indexBytes int64,
 ) {
 	t.LastID, t.Generation, t.DeletionFloor = uint64(objectCount), generation, generation
-	t.RecordError(t.createBucket(model.Bucket{Name: bucket}))
+	t.batch.command = &indexcmd.Command{CreateBucket: &model.Bucket{Name: bucket}}
+	t.RecordError(t.createBucket(*t.batch.command.CreateBucket))
 	if chain := t.RecoveryChain; chain.Complete.ID != 0 {
 		chain.Complete.SizeBytes = indexBytes
 		t.storeRecoveryChain(chain)
