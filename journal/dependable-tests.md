@@ -105,3 +105,11 @@ The race detector covers the long seeded tests outside the index and salvage aga
 | `bench-metadata.sh` and `bench-restore.sh`, in every run | The bulk load, which only benchmarks use, created its bucket outside a command, and the checks of a restore read the current command | The load creates the bucket by a command. `TestBulkLoad` covers it |
 | `TestReplicaCountChangesUnderLoad`, and a stall of 4 s at a load average of 200 | Unknown. Neither left an assertion or a trace, and neither was reproduced | None beyond the new arrangement |
 | A crash of the mirror's tests | Pebble pools a channel across `synctest` bubbles | None. The tests still avoid that path by their block size |
+
+## Coverage that is weaker
+
+An independent review read the last changes to the tests, and found these gaps. They are open.
+
+- Three scenarios of fixed bugs were replaced by narrower unit tests. None runs `check-erased` on a tag that an undo returned. The lagging mirror has no case of a version that was made private, and no anonymous GET. MinIO's answer to a delete is a mocked 404.
+- `scripts/race-exclusions.txt` excludes much more than release 0.5.0 did. It excludes all of `test/coding` for a timeout in one test, so no race detector runs on that package's clusters.
+- Virtual time probably hides the writes that a timer causes from the blob store's test of overwrite cost. Its thresholds are unchanged.
