@@ -35,6 +35,24 @@ type SealTailRequest struct {
 	// Cluster may be zero if Epoch is.
 	Cluster model.ClusterID   `cbor:"1,keyasint,omitempty"`
 	Epoch   recoverylog.Epoch `cbor:"2,keyasint,omitempty"`
+	// InventoryAfter, unless zero, asks for the TailInventory of the frames that end after it. Epoch must be zero.
+	InventoryAfter uint64 `cbor:"1740,keyasint,omitempty"`
+}
+
+// TailInventory states which entries MethodReadTail would return.
+type TailInventory struct {
+	// While these two stay the same, the file has lost no frame that its newest segment does not cover. LoadID is
+	// drawn whenever the file is opened. DroppedIndex, unless zero, ends the last such frame that it has given up.
+	LoadID       uint64 `cbor:"1,keyasint"`
+	DroppedIndex uint64 `cbor:"2,keyasint,omitempty"`
+	// Ranges belong to the lineage of TailState.Newest. They are in the order of their arrival, and may overlap.
+	Ranges []EntryRange `cbor:"3,keyasint,omitempty"`
+}
+
+// EntryRange names the entries after the index Previous through the index Last.
+type EntryRange struct {
+	_              struct{} `cbor:",toarray"`
+	Previous, Last uint64
 }
 
 // TailState is durable on the node. A request was refused if PromisedEpoch exceeds its epoch.
@@ -49,6 +67,8 @@ type TailState struct {
 	UncoveredShare float64 `cbor:"520,keyasint,omitempty"`
 	// HasBusyDisk, in the answer to MethodAppendFrame, means that the file shares a hard disk with many reads.
 	HasBusyDisk bool `cbor:"760,keyasint,omitempty"`
+	// Inventory answers SealTailRequest.InventoryAfter. A program that precedes model.Format6 omits it.
+	Inventory *TailInventory `cbor:"1740,keyasint,omitempty"`
 }
 
 // ReadTailRequest selects the frames that end after AfterIndex.

@@ -121,6 +121,7 @@ func readContent(options Options) (content, error) {
 }
 
 func (t *Tail) setContent(loaded content) {
+	t.loadID = model.DrawID()
 	t.content, t.livePageCount = loaded, 0
 	for _, ref := range t.live {
 		t.livePageCount += ref.extent.count

@@ -64,12 +64,16 @@ type recordRef struct {
 	extent   extent
 	hasFrame bool
 	position recoverylog.Position
+	// The frame holds the entries of lineage after previousIndex.
+	lineage       model.Lineage
+	previousIndex uint64
 }
 
 func (r *record) buildRef(pages extent) recordRef {
 	ref := recordRef{sequence: r.State.Sequence, extent: pages, hasFrame: r.Frame != nil}
 	if ref.hasFrame {
-		ref.position = r.Frame.Header.GetPosition()
+		header := &r.Frame.Header
+		ref.position, ref.lineage, ref.previousIndex = header.GetPosition(), header.Lineage, header.Previous.Index
 	}
 	return ref
 }

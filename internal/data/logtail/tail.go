@@ -51,6 +51,7 @@ type Tail struct {
 	mutex sync.Mutex
 	// content is durable. Its state is zero until the file is loaded and has a valid TailID.
 	content
+	loadID        uint64
 	livePageCount int
 	files         openFiles
 	// failure refuses all writes. After a failed fsync, a retry would prove nothing (invariant I9).
@@ -203,7 +204,11 @@ func (t *Tail) Seal(request *wire.SealTailRequest) (_ *wire.TailState, err error
 		if t.state.Tail == 0 {
 			return nil, t.failure
 		}
-		return t.describeState(), t.checkCluster(request.Cluster)
+		described := t.describeState()
+		if request.InventoryAfter != 0 {
+			described.Inventory = t.buildInventory(request.InventoryAfter)
+		}
+		return described, t.checkCluster(request.Cluster)
 	}
 	if err := t.selectCluster(request.Cluster); err != nil {
 		return nil, err
