@@ -77,8 +77,8 @@ func TestIndexIsRestorableAfterEachCrash(t *testing.T) {
 	}))
 }
 
-// Repair replaces the blobs that a disk has lost, but not its frames. The next segment is due after ten minutes.
-func TestKnownBugRolledBackLogNodesLoseFrames(t *testing.T) {
+// Repair replaces the blobs that a disk has lost, but not its frames. Only a segment restores their copies.
+func TestIndexIsRestorableAfterEachRollback(t *testing.T) {
 	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3})
 	oldDisks := map[string]string{}
 	for _, name := range c.ListNames(harness.RoleData) {
@@ -86,11 +86,36 @@ func TestKnownBugRolledBackLogNodesLoseFrames(t *testing.T) {
 		oldDisks[name] = c.SnapshotDisk(name)
 		c.Resume(name)
 	}
-	violation := c.checkRestorabilityAfterFaults(func(name string) {
+	require.NoError(t, c.checkRestorabilityAfterFaults(func(name string) {
 		c.RollBackDisk(name, oldDisks[name])
 		c.Start(name)
+	}))
+}
+
+// A member that joins by a snapshot lacks the entries that the log nodes have missed, so its frames skip them.
+func TestIndexIsRestorableAfterANewMemberHasLed(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 3, DataNodeCount: 3})
+	follower := "meta-1"
+	if c.GetStatus().Leader == follower {
+		follower = "meta-2"
+	}
+	c.Kill("data-1", "data-2")
+	c.WaitForState("data-1", "down")
+	c.WaitForState("data-2", "down")
+	c.Kill(follower)
+	c.Wipe(follower)
+	c.Start(follower)
+	harness.WaitUntil(t, func() error {
+		if result := c.TryRun("member", "transfer", follower); result.ExitCode != 0 {
+			return errors.New(result.Stderr)
+		}
+		return nil
 	})
-	expectGap(t, violation)
+	c.Start("data-1", "data-2")
+	acknowledgedIndex := c.commitChange()
+	c.WaitUntilSettled()
+	c.WaitUntilRecoverable()
+	require.NoError(t, c.checkRestorability(acknowledgedIndex))
 }
 
 // With one of three data nodes down, the other two store frames, but no partition takes a segment.

@@ -39,6 +39,8 @@ type Status struct {
 	IsRecoverable bool `json:"recoverable"`
 	// HasRecoveryGap means that it no longer would, because the recovery log has lost entries.
 	HasRecoveryGap bool `json:"recovery_gap"`
+	// LacksLogCopies means that log nodes have lost copies of entries that no segment holds yet.
+	LacksLogCopies bool `json:"recovery_log_lacks_copies"`
 
 	// IsLeaderNew means that gateways may not have found the leader yet.
 	IsLeaderNew bool `json:"leader_is_new"`

@@ -15,6 +15,11 @@ func adviseOnRestore(status *statusapi.Status) (all []statusapi.Advice) {
 			Problem: "the recovery log has a gap, so the loss of the metadata disks would lose changes",
 			Remedy:  "make sure that data nodes can store blobs, and wait for the next checkpoint",
 		})
+	} else if status.LacksLogCopies {
+		all = append(all, statusapi.Advice{
+			Problem: "the newest entries of the recovery log have too few copies",
+			Remedy:  "make sure that data nodes can store blobs, and wait for the next segment",
+		})
 	}
 	var unsearchedNames []string
 	for _, node := range status.DataNodes {

@@ -146,19 +146,11 @@ func (r *Runner) BuildStatus() *statusapi.Status {
 	return r.controller.BuildStatus(time.Now(), r.getView())
 }
 
-// SelectIntactLogNodes returns a predicate for the log nodes that are up, take frames in the tail file that their
-// set names, and have dropped none that a restore needs.
-func (r *Runner) SelectIntactLogNodes() func(recoverylog.Node) bool {
-	view := r.getView()
-	fleet := r.controller.detector.buildFleetReport(view.Map)
-	isWorking := fleet.selectWorkingLogNodes(view.Map, nil)
-	return func(member recoverylog.Node) bool {
-		if !isWorking(member) {
-			return false
-		}
-		tail := fleet.observations[view.Map.FindNodeByDisk(member.Disk).ID].report.Tail
-		return tail == nil || view.Log == nil || model.LogIndex(tail.DroppedIndex) <= view.Log.SegmentEnd
-	}
+// SelectWorkingLogNodes returns a predicate for the log nodes that are up, and take frames in the tail file that their
+// set names.
+func (r *Runner) SelectWorkingLogNodes() func(recoverylog.Node) bool {
+	placementMap := r.cluster.GetView().Map
+	return r.controller.detector.buildFleetReport(placementMap).selectWorkingLogNodes(placementMap, nil)
 }
 
 // GetMovementVnodes calls Controller.GetMovementVnodes for the present.

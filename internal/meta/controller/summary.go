@@ -32,7 +32,7 @@ func Summarize(status *statusapi.Status) {
 	case minCopyCount == 0 || status.Partitions.Writable == 0 || lacksLogQuorum(status), status.Groups.IsUnavailable():
 		status.Safety = statusapi.SafetyUnavailable
 	case minCopyCount < status.ReplicaCount || status.Partitions.UnderSpread > 0 || !isGroupWhole,
-		status.HasRecoveryGap, status.LogNodes.IsDegraded(), status.Groups.IsDegraded():
+		status.HasRecoveryGap, status.LacksLogCopies, status.LogNodes.IsDegraded(), status.Groups.IsDegraded():
 		status.Safety = statusapi.SafetyDegraded
 	case slices.ContainsFunc(status.DataNodes, isUnreportedHolder):
 		status.Safety = statusapi.SafetyUnknown

@@ -112,23 +112,27 @@ func callDisk[Request, Response any](
 
 // searchDisks yields each disk with the positions in blobs of those that it holds.
 func (r *Reader) searchDisks(ctx context.Context, blobs []model.BlobRef) iter.Seq2[Disk, []int] {
-	return askDisks(ctx, r.Disks, func(ctx context.Context, disk Disk) (positions []int, _ error) {
-		for next := 0; next < len(blobs); {
-			end := min(len(blobs), next+wire.MaxAuditCount)
-			request := &wire.CheckCopiesRequest{DiskID: disk.ID, Blobs: blobs[next:end]}
-			response, err := callDisk(ctx, r, wire.MethodCheckCopies, disk, request)
-			if err != nil {
-				return nil, err
-			}
-			for _, state := range response.States {
-				if state == wire.CopyPresent {
-					positions = append(positions, next)
-				}
-				next++
-			}
+	return askDisks(ctx, r.Disks,
+		func(ctx context.Context, disk Disk) ([]int, error) { return r.findCopies(ctx, disk, blobs) })
+}
+
+// findCopies returns the positions in blobs of those that disk holds, and does not know to be corrupt.
+func (r *Reader) findCopies(ctx context.Context, disk Disk, blobs []model.BlobRef) (positions []int, _ error) {
+	for next := 0; next < len(blobs); {
+		end := min(len(blobs), next+wire.MaxAuditCount)
+		request := &wire.CheckCopiesRequest{DiskID: disk.ID, Blobs: blobs[next:end]}
+		response, err := callDisk(ctx, r, wire.MethodCheckCopies, disk, request)
+		if err != nil {
+			return nil, err
 		}
-		return positions, nil
-	})
+		for _, state := range response.States {
+			if state == wire.CopyPresent {
+				positions = append(positions, next)
+			}
+			next++
+		}
+	}
+	return positions, nil
 }
 
 // storedBlob is a blob, and a disk that had it.

@@ -3,7 +3,6 @@ package logchain
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
-	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/meta/index"
 )
@@ -41,7 +39,10 @@ type KeeperConfig struct {
 	MaxSegmentAge time.Duration
 	// ListMembers returns the leader's view of the group.
 	ListMembers func() []statusapi.MetaNodeStatus
-	Logger      *slog.Logger
+	// SelectWorkingLogNodes returns a predicate for the log nodes that are up, and take frames in the tail file that
+	// their set names.
+	SelectWorkingLogNodes func() func(recoverylog.Node) bool
+	Logger                *slog.Logger
 }
 
 // Keeper is the leader's duty, for one term, to keep the recovery log complete and short. The state machine refuses
@@ -59,10 +60,11 @@ type Keeper struct {
 	// fillingEnd, unless zero, is the first index after a segment whose later entries have filled maxUncoveredShare of
 	// a tail file.
 	fillingEnd atomic.Uint64
-	// lacksEntries is set while an entry after the newest segment is known to be in no tail file.
-	lacksEntries atomic.Bool
 	// lacksBlob is set while a blob of a segment or checkpoint is known to have no copy.
 	lacksBlob atomic.Bool
+	// frames and blobs are nil until their first audit has ended.
+	frames atomic.Pointer[frameAudit]
+	blobs  atomic.Pointer[blobAudit]
 }
 
 // NewKeeper requires that every applied entry is stored.
@@ -88,6 +90,8 @@ func (k *Keeper) Run(ctx context.Context) {
 	workers.Go(func() { k.repeatStep(ctx, "segment", k.segmentWakeups, newSegmenter(k).runStep) })
 	workers.Go(func() { k.repeatStep(ctx, "checkpoint", nil, new(checkpointer{Keeper: k}).runStep) })
 	workers.Go(func() { k.repeatStep(ctx, "frame", nil, k.watchTails) })
+	workers.Go(func() { k.repeatStep(ctx, "frame", nil, k.auditFrames) })
+	workers.Go(func() { k.repeatStep(ctx, "blob", nil, (&blobAuditor{Keeper: k}).runStep) })
 	workers.Wait()
 }
 
@@ -105,38 +109,6 @@ func (k *Keeper) repeatStep(ctx context.Context, kind string, wakeups chan struc
 		}
 		backoff.Reset()
 		return tickInterval
-	})
-}
-
-// Assess reports whether a restore would succeed now, and whether the log has lost entries since it last would.
-// hasTail reports whether a log node is up, and still has the tail file that its set names and the frames in it.
-func (k *Keeper) Assess(hasTail func(recoverylog.Node) bool) (isRecoverable, hasGap bool) {
-	chain := k.Index.GetRecoveryChain()
-	logNodes, _ := k.Index.GetLogNodes()
-	// The frames begin only at the entry that names the first log nodes.
-	precedesFrames := len(logNodes.Former.Nodes) == 0 &&
-		(logNodes.ChangedAt == 0 || chain.Newest.Last.Index < uint64(logNodes.ChangedAt))
-	if chain.RecoverableFrom == 0 || precedesFrames || k.lacksEntries.Load() || k.lacksBlob.Load() {
-		return false, chain.Linked.ID != 0
-	}
-	namedEnd := model.LogIndex(k.getNamedEnd())
-	lacksQuorum := func(change indexcmd.LogNodeChange) bool { return !change.Nodes.IsSealQuorum(hasTail) }
-	return namedEnd >= max(model.LogIndex(chain.RecoverableFrom), logNodes.GetEarliestIndex()) &&
-		!slices.ContainsFunc(logNodes.ListChangesFrom(namedEnd), lacksQuorum) && k.isReadable(), false
-}
-
-// isReadable reports whether the data nodes that are up suffice for a restore, apart from their tail files.
-func (k *Keeper) isReadable() bool {
-	placementMap, upDisks := k.Index.GetMap(), map[model.DiskID]bool{}
-	for node := range placementMap.Nodes() {
-		upDisks[node.Disk] = !node.Health.IsDown && node.State != ring.NodeReplaced
-	}
-	if ListDoubtfulNodes(placementMap, func(disk model.DiskID) bool { return upDisks[disk] }) != nil {
-		return false
-	}
-	blobs, err := k.Index.ListRecoveryBlobs()
-	return err == nil && !slices.ContainsFunc(blobs, func(blob model.BlobRef) bool {
-		return lacksCopy(placementMap, blob.ID, func(holder *ring.Node) bool { return !upDisks[holder.Disk] })
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"photostore/internal/cluster/changelog"
@@ -31,9 +30,8 @@ type segmenter struct {
 	log *changelog.Reader
 	// restart is the entry at Keeper.restartIndex.
 	restart model.EntryID
-	// cutAt is the time of the last segment, and downNodes the log nodes that were down then.
-	cutAt     time.Time
-	downNodes []recoverylog.TailID
+	// cutAt is the time of the last segment.
+	cutAt time.Time
 	// missingSince is zero unless the next entry was found neither on a member nor in a tail file.
 	missingSince time.Time
 }
@@ -48,15 +46,13 @@ func (s *segmenter) runStep(ctx context.Context) error {
 			return err
 		}
 	}
-	downNodes := s.listDownLogNodes()
-	if s.isSegmentDue(downNodes) && s.hasWritablePartition() {
+	if s.isSegmentDue() && s.hasWritablePartition() {
 		_, startedAt := s.Index.GetAppliedTime()
 		if err := s.writeSegments(ctx); err != nil {
 			return err
 		}
-		s.lacksEntries.Store(false)
 		s.coveredUntil.Store(startedAt.UnixMilli())
-		s.cutAt, s.downNodes = time.Now(), downNodes
+		s.cutAt = time.Now()
 	}
 	return s.releaseGarbage(ctx)
 }
@@ -81,26 +77,13 @@ func (s *segmenter) restartLog(ctx context.Context) error {
 	return err
 }
 
-func (s *segmenter) listDownLogNodes() (down []recoverylog.TailID) {
-	logNodes, _ := s.Index.GetLogNodes()
-	for node := range s.Index.GetMap().Nodes() {
-		for _, logNode := range logNodes.Current.Nodes {
-			if logNode.Disk == node.Disk && node.Health.IsDown {
-				down = append(down, logNode.Tail)
-			}
-		}
-	}
-	return down
-}
-
 // isSegmentDue is also true when the frames have lost a copy, since nothing repairs a tail file.
-func (s *segmenter) isSegmentDue(downNodes []recoverylog.TailID) bool {
+func (s *segmenter) isSegmentDue() bool {
 	chain := s.Index.GetRecoveryChain()
 	logNodes, _ := s.Index.GetLogNodes()
 	isFilling := s.fillingEnd.Load() == chain.Newest.Last.Index+1
-	hasLostCopy := uint64(logNodes.ChangedAt) > chain.Newest.Last.Index ||
-		slices.ContainsFunc(downNodes, func(id recoverylog.TailID) bool { return !slices.Contains(s.downNodes, id) })
-	return isFilling || time.Since(s.cutAt) >= s.MaxSegmentAge || s.lacksEntries.Load() ||
+	hasLostCopy := max(uint64(logNodes.ChangedAt), s.frames.Load().getUnderReplicatedIndex()) > chain.Newest.Last.Index
+	return isFilling || time.Since(s.cutAt) >= s.MaxSegmentAge ||
 		chain.Complete.ID != chain.Linked.ID || (hasLostCopy && chain.Linked.ID != 0)
 }
 
@@ -137,7 +120,6 @@ func (s *segmenter) readEntries(ctx context.Context, start model.EntryID, end mo
 		s.missingSince = time.Time{}
 	case s.missingSince.IsZero():
 		s.missingSince = time.Now()
-		s.lacksEntries.Store(true)
 	}
 	isLost := errors.Is(err, ErrGap) &&
 		(time.Since(s.missingSince) > gapTimeout || s.Index.GetRecoveryChain().Linked.ID == 0)
@@ -191,7 +173,8 @@ func (s *segmenter) writeRun(ctx context.Context, run Run) error {
 func (s *segmenter) releaseGarbage(ctx context.Context) error {
 	isDue := func(chain *recoverylog.Chain) bool {
 		logNodes, _ := s.Index.GetLogNodes()
-		neededEnd := min(max(chain.RecoverableFrom, uint64(logNodes.ChangedAt)), chain.Newest.Last.Index)
+		neededEnd := min(chain.Newest.Last.Index,
+			max(chain.RecoverableFrom, uint64(logNodes.ChangedAt), s.frames.Load().getUnderReplicatedIndex()))
 		return chain.Newest.Last.Index != 0 && (chain.HasGarbage || s.getNamedEnd() < neededEnd)
 	}
 	for isDue(s.Index.GetRecoveryChain()) {

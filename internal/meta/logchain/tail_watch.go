@@ -13,9 +13,6 @@ func (k *Keeper) watchTails(ctx context.Context) error {
 	newest := k.Index.GetRecoveryChain().Newest
 	logNodes, _ := k.Index.GetLogNodes()
 	share := k.pollUncoveredShare(ctx, logNodes.Current, newest)
-	if share >= 1 {
-		k.lacksEntries.Store(true)
-	}
 	if share >= maxUncoveredShare && k.fillingEnd.Swap(newest.Last.Index+1) != newest.Last.Index+1 {
 		select {
 		case k.segmentWakeups <- struct{}{}:

@@ -129,7 +129,8 @@ func (n *node) assembleStatus(runner *controller.Runner) *statusapi.Status {
 	status.Gateways = n.gateways.listGateways(time.Now(), n.index.ListGateways())
 	status.Mirrors = controller.DescribeMirrors(n.readClusterTime(), n.index.ListMirrors())
 	status.Clock = n.describeClock()
-	status.IsRecoverable, status.HasRecoveryGap = n.keeper.Load().Assess(runner.SelectIntactLogNodes())
+	log := n.keeper.Load().Assess()
+	status.IsRecoverable, status.HasRecoveryGap, status.LacksLogCopies = log.IsRecoverable, log.HasGap, log.LacksCopies
 	status.RefusedNodes = append(status.RefusedNodes, n.upgrades.ListRefusedNodes(status.DataNodes)...)
 	controller.Summarize(status)
 	status.Advice = append(status.Advice, adviseOnSlowMembers(status.MetaNodes)...)

@@ -49,7 +49,7 @@ func (n *node) runLeaderDuties(ctx context.Context) {
 		term := &leaderTerm{node: n, client: metaclient.New(n.clientConfig)}
 		term.client.ObserveState(term.GetView().State) // The first commit then need not search for the leader.
 		runner := controller.NewRunner(term, n.logger)
-		keeper := term.newKeeper()
+		keeper := term.newKeeper(runner)
 		n.keeper.Store(keeper)
 		n.controller.Store(runner)
 		var duties sync.WaitGroup

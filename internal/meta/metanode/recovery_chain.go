@@ -13,6 +13,7 @@ import (
 	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/controller"
 	"photostore/internal/meta/logchain"
 )
 
@@ -25,18 +26,15 @@ func (n *node) registerRecoveryChain(server *rpc.Server, metrics prometheus.Regi
 		Name: "photostore_index_recoverable",
 		Help: "1 on the leader if the data nodes can restore the exact index, and otherwise 0.",
 	}, func() float64 {
-		isRecoverable := false
-		if runner := n.controller.Load(); runner != nil {
-			isRecoverable, _ = n.keeper.Load().Assess(runner.SelectIntactLogNodes())
-		}
-		return telemetry.EncodeFlag(isRecoverable)
+		return telemetry.EncodeFlag(n.controller.Load() != nil && n.keeper.Load().Assess().IsRecoverable)
 	})
 }
 
-func (n *leaderTerm) newKeeper() *logchain.Keeper {
+func (n *leaderTerm) newKeeper(runner *controller.Runner) *logchain.Keeper {
 	return logchain.NewKeeper(logchain.KeeperConfig{
 		Index: n.index, Client: n.client, Blobs: n.newBlobStore(n.client), ListMembers: n.group.ListMembers,
 		WaitUntilStored: n.waitUntilStored, GetStoredHeader: n.commits.GetStoredHeader,
+		SelectWorkingLogNodes: runner.SelectWorkingLogNodes,
 		// A pass of erasure removes the entries that are one interval old from the Raft log.
 		MaxSegmentAge: min(maxSegmentAge, n.erasureInterval/2), Logger: n.logger,
 	})
