@@ -36,6 +36,8 @@ type member struct {
 	core     *replica.Core
 	appends  []replica.AppendTask
 	applies  []replica.ApplyTask
+	// decodeCount is the number of calls of ListEffects.
+	decodeCount int
 
 	// isPaused stops the process, isIsolated its network, isDiskStalled its log writes, and
 	// isApplyStalled its state machine.
@@ -121,7 +123,7 @@ func (c *cluster) start(members ...*member) {
 		var err error
 		m.machine, err = replicatest.Open(fileSystem, ".")
 		require.NoError(c.t, err)
-		m.storage, err = replica.OpenStorage(fileSystem, "raft", m.machine, logger)
+		m.storage, err = replica.OpenStorage(fileSystem, "raft", countingMachine{m.machine, &m.decodeCount}, logger)
 		require.NoError(c.t, err)
 		m.core = replica.NewCore(replica.Config{
 			Name: m.name, Address: m.name, Random: c.random, Logger: logger,

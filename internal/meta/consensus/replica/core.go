@@ -93,6 +93,8 @@ type Core struct {
 	// senderAddresses locates the senders that are missing from record, which may be behind.
 	senderAddresses map[uint64]string
 	peers           map[uint64]*peer
+	step            stepContext
+	commitSamples   commitSamples
 
 	appends, applies taskQueue
 	election         electionState
@@ -137,6 +139,7 @@ func (c *Core) Tick() {
 	c.state.TicksSinceChecksum++
 	c.appends.tick(c.lastEntry.Index)
 	c.applies.tick(c.state.Commit)
+	c.sampleCommitIndex()
 	c.expireReads()
 	c.sendProbes()
 	c.tickCatchUp()
@@ -159,6 +162,7 @@ func (c *Core) runLeaderDuties() {
 	c.tickBackpressure()
 	c.repeatSnapshotOffers()
 	c.transferIfUnhealthy()
+	c.transferIfApplyLags()
 	c.syncMembership()
 	c.tickRemoval()
 	c.promoteLearner()
@@ -196,8 +200,10 @@ func (c *Core) processMessage(message *raftpb.Message) {
 	if !c.filterMessage(message) {
 		return
 	}
+	c.step = c.describeStep(message)
 	c.stepRaft(message)
 	c.collectReady()
+	c.step = stepContext{}
 	if message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote {
 		c.campaignIfDue()
 	}
@@ -340,7 +346,10 @@ func (c *Core) getMemberName(id uint64) string {
 }
 
 func (c *Core) issueAppend(message *raftpb.Message, mustSync bool) {
-	task := AppendTask{entries: message.GetEntries(), mustSync: mustSync, responses: message.GetResponses()}
+	task := AppendTask{
+		entries: message.GetEntries(), mustSync: mustSync, responses: message.GetResponses(),
+		leaderCommit: c.step.leaderCommit,
+	}
 	commitIndex := max(c.state.Commit, message.GetCommit())
 	if message.GetTerm() != 0 {
 		c.state.Term, c.state.Vote = message.GetTerm(), message.GetVote()

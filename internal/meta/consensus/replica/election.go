@@ -103,12 +103,16 @@ func (c *Core) awaitCandidacy() {
 	election.candidacyBackoff = min(election.candidacyBackoff+1, maxCandidacyBackoff)
 }
 
-// getCampaignDelay returns the ticks that are reserved for the voters before this one.
+// getCampaignDelay returns the ticks that are reserved for the voters before this one. A voter with an apply lag
+// follows all that have none.
 func (c *Core) getCampaignDelay() int {
 	if c.state.DiffersFromMajority {
 		return len(c.record.Members) * staggerTicks
 	}
 	delay := 0
+	if c.hasApplyLag(c.record.Applied.Index) {
+		delay = len(c.record.Members) * staggerTicks
+	}
 	for _, member := range c.record.Members {
 		if member.ID == c.state.ID {
 			break
@@ -192,7 +196,7 @@ func (c *Core) filterVoteRequest(message *raftpb.Message) bool {
 	}
 	candidateEntry := model.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}
 	if candidateEntry.IsBefore(c.lastEntry) {
-		if isNewTerm && (c.role == raft.StateFollower || !isPreVote) {
+		if isNewTerm && (c.role == raft.StateFollower || !isPreVote) && !c.hasApplyLag(c.record.Applied.Index) {
 			// The candidate will not get this vote, so waiting for its turn to end gains nothing.
 			c.election.campaignAt, c.election.yieldedCampaignAt = c.now, 0
 		}
@@ -255,15 +259,16 @@ func (c *Core) TransferLeadership(name string) error {
 }
 
 // chooseSuccessor returns the ID and the match index of the best healthy voter with the given
-// name, or with any name if it is empty.
+// name, or with any name if it is empty. It prefers one without an apply lag, and then the longest log.
 func (c *Core) chooseSuccessor(name string) (id, matchIndex uint64) {
-	progress := c.node.Status().Progress
+	progress, isChosenLagging := c.node.Status().Progress, false
 	for _, member := range c.record.Members {
 		if (name != "" && member.Name != name) || !c.isHealthyFollower(member) {
 			continue
 		}
-		if match := progress[member.ID].Match; id == raft.None || match > matchIndex {
-			id, matchIndex = member.ID, match
+		match, isLagging := progress[member.ID].Match, c.hasApplyLag(c.getPeer(member.ID).appliedIndex)
+		if id == raft.None || (isChosenLagging && !isLagging) || (isLagging == isChosenLagging && match > matchIndex) {
+			id, matchIndex, isChosenLagging = member.ID, match, isLagging
 		}
 	}
 	return id, matchIndex

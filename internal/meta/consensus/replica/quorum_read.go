@@ -13,6 +13,10 @@ import (
 	"photostore/internal/cluster/wire"
 )
 
+// decodedEntryCount is the number of newest entries whose keys always enter the change table. They may not be stored
+// in the recovery log, and would block every read if they counted as a change to every key.
+const decodedEntryCount = 256
+
 // catchUpState decides when a process may begin to answer quorum reads (see package quorumread).
 //
 // Its disk may be old, and an acknowledgement that it sent before the restart may still be counted
@@ -65,7 +69,8 @@ func (c *Core) getQuorumReadID() uint64 {
 	return c.state.ID
 }
 
-// recordChanges enters a task into the change table, before any of its entries is acknowledged.
+// recordChanges enters a task into the change table, before any of its entries is acknowledged. It does not decode the
+// old entries of a member that catches up, because every commit may be waiting for that member's log.
 func (s *Storage) recordChanges(task *AppendTask) {
 	if task.isDiscard {
 		s.changes.Store(new(quorumread.ChangeTable))
@@ -74,16 +79,19 @@ func (s *Storage) recordChanges(task *AppendTask) {
 	if task.Install != nil {
 		changes.RecordGlobalChange(task.Install.Applied.Index)
 	}
-	s.recordEntries(task.entries)
+	entries := task.entries
+	for len(entries) > 0 && entries[0].GetIndex()+decodedEntryCount <= task.leaderCommit {
+		changes.RecordGlobalChange(entries[0].GetIndex())
+		entries = entries[1:]
+	}
+	s.recordEntries(entries)
 }
 
-// recordStoredLog fills the change table at the start. It reads the last entries one by one, because they may not
-// be stored in the recovery log, and would then block every read. A probe still reports the whole log.
+// recordStoredLog fills the change table at the start. A probe still reports the whole log.
 func (s *Storage) recordStoredLog() error {
-	const scannedCount = 256
 	firstIndex, err := s.log.FirstIndex()
 	lastIndex := s.log.GetLastEntry().Index
-	firstIndex = max(firstIndex, lastIndex+1-min(lastIndex, scannedCount))
+	firstIndex = max(firstIndex, lastIndex+1-min(lastIndex, decodedEntryCount))
 	s.changes.Load().RecordGlobalChange(firstIndex - 1)
 	s.changes.Load().RecordVoterChange(lastIndex)
 	return errors.Join(err, s.scanLog(firstIndex, lastIndex+1, func(entries []*raftpb.Entry) error {

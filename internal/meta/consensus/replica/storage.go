@@ -26,6 +26,8 @@ type AppendTask struct {
 	entries   []*raftpb.Entry
 	mustSync  bool
 	responses []*raftpb.Message
+	// leaderCommit is the commit index of the leader that has sent the entries, or zero.
+	leaderCommit uint64
 	// isDiscard is set if the log and the state are dropped.
 	isDiscard bool
 }
