@@ -74,10 +74,10 @@ var bugs = []bug{
 	// The change table.
 	{"probe has a gap below the known index", tablePath, "\treturn baseIndex, changes",
 		"\treturn model.LogIndex(t.globalChange.Load()), changes", checkSeeds(staleRound)},
-	{"entry is recorded only once it is committed", replicaPath, "s.recordEntries(task.entries)",
+	{"entry is recorded only once it is committed", replicaPath, "\ts.recordEntries(entries)\n}",
 		"stored, _ := s.log.Entries(uint64(s.machine.GetPosition().Index)+1, s.log.GetLastEntry().Index+1, 1<<20)\n" +
 			"\tfor _, entry := range append(stored, task.entries...) {\n\t\tif entry.GetIndex() > task.state.Commit {\n\t\t\tbreak\n\t\t}\n" +
-			"\t\ts.recordEntries([]*raftpb.Entry{entry})\n\t}",
+			"\t\ts.recordEntries([]*raftpb.Entry{entry})\n\t}\n}",
 		checkSeeds(staleRound)},
 	{"overwritten entries clear the table", replicaPath, "if task.isDiscard {",
 		"if task.isDiscard || len(task.entries) > 0 && task.entries[0].GetIndex() <= s.log.GetLastEntry().Index {",
