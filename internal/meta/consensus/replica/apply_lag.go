@@ -29,7 +29,7 @@ func (c *Core) transferIfApplyLags() {
 		return
 	}
 	c.config.Logger.Info("this member has not applied its log yet; transferring leadership",
-		"successor", c.getMemberName(successor), "applied_index", c.record.Applied.Index, "commit_index", c.state.Commit)
+		"successor", c.getMemberName(successor), "lag_entries", c.state.Commit-c.record.Applied.Index)
 	c.node.TransferLeader(successor)
 	c.collectReady()
 }

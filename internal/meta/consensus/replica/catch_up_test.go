@@ -32,8 +32,9 @@ func createBacklog(t *testing.T, entryCount, entryBytes int) (c *cluster, behind
 	behind, current = followers[0], followers[1]
 	behind.isIsolated = true
 	var last *outcome
+	data := make([]byte, entryBytes)
 	for range entryCount {
-		last = c.submit(leader, func(done replica.ProposalCallback) { leader.core.Propose(make([]byte, entryBytes), done) })
+		last = c.submit(leader, func(done replica.ProposalCallback) { leader.core.Propose(data, done) })
 	}
 	require.NoError(t, c.waitForOutcome(last))
 	c.runTicks(ticksPerSecond)
