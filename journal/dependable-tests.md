@@ -38,7 +38,7 @@ that it serves new connections while it is not ready.
 ## Cores for each cluster
 
 Four cores for each cluster, and longer timeouts in functional tests, were considered and not built. Once [arrival times](arrival-times.md) had removed
-the needless refusals, the tests passed at load averages of 50 to 90. A cluster therefore keeps its budget of two cores, and the shipped timeouts.
+the needless refusals, the tests passed at load averages of 50 to 90. A cluster therefore kept its budget of two cores at that time, and the shipped timeouts.
 
 One test did fail by load, under the race detector. The data node's memory test waited for 577 answers in the node's metrics, and saw 571.
 The transport refuses a write for lack of memory before those metrics see it; on two cores it refused 35 in two runs. The test now counts only the reads, as it first did.
@@ -88,7 +88,7 @@ until the kill. Its assertions and limits are unchanged.
 ## Stages of real processes run alone
 
 CI had failed on three of four commits whose tests had passed minutes before. To finish in 20 minutes it ran three sequences side by side, so fuzzers, builds and the race detector took the cores and the disk from
-clusters whose timeouts are 250 ms to 4 s. Now only the stages without a server overlap. A cluster with the race detector gets four cores instead of two, and `TestAPI` runs 8 subtests at once instead of one for each core.
+clusters whose timeouts are 250 ms to 4 s. Now only the stages without a server overlap. A cluster gets three cores instead of two, which had still left a load average of 96 on 32 cores. One with the race detector gets four, and `TestAPI` runs 8 subtests at once instead of one for each core.
 The race detector covers the long seeded tests outside the index and salvage again, and the benchmark scripts have no second attempt. The output starts and ends with the failed assertions, the load's seed and the kernel's pressure figures.
 
 | Failure | Cause | Change |
@@ -103,6 +103,7 @@ The race detector covers the long seeded tests outside the index and salvage aga
 | `TestOverwritesOfSmallBlobsOnAHardDiskWithoutHoles`, with the race detector on busy cores | Its estimate of 55.7 s became 60.2 s in a run that was 80 times slower. That the store's clock split its commits is inferred | It runs on virtual time with the same estimate, and without the race detector, since it has one goroutine |
 | `TestCodedObjects`, in one of two runs with the race detector | An internal upload of `finish-restore` was idle for more than the test's grace period of 4 s. That it was decoding a blob of 8 MiB is inferred | The package runs only without the race detector again |
 | `bench-metadata.sh` and `bench-restore.sh`, in every run | The bulk load, which only benchmarks use, created its bucket outside a command, and the checks of a restore read the current command | The load creates the bucket by a command. `TestBulkLoad` covers it |
+| `TestCorruptReplicaIsNeverServed` got status 200 after it had corrupted every copy | One of 160 runs at eight clusters for each core repeated it. Every node held the object twice, the harness corrupted only the first record of a file, and the GET returned the right bytes. That the gateway had written again after a stale placement is inferred. A compaction had also moved one node's records. Pauses and slow syncs, the first guesses, cause no second record | The harness corrupts every occurrence, and the case runs before any repair has left garbage. Another test that assumed exactly three holders now waits for them |
 | `TestReplicaCountChangesUnderLoad`, and a stall of 4 s at a load average of 200 | Unknown. Neither left an assertion or a trace, and neither was reproduced | None beyond the new arrangement |
 | A crash of the mirror's tests | Pebble pools a channel across `synctest` bubbles | None. The tests still avoid that path by their block size |
 

@@ -2,9 +2,11 @@ package harness
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -44,19 +46,30 @@ type Location struct {
 // piece must not cross a multiple of model.BlockContentSize.
 func (c *Cluster) FindBytes(name string, pattern []byte) []Location {
 	c.t.Helper()
+	return selectFirstOfEachFile(c.findAllBytes(name, pattern))
+}
+
+// findAllBytes is FindBytes with every occurrence. A file can hold an object twice, because a gateway writes a blob
+// again under a new ID if its placement has changed before the commit.
+func (c *Cluster) findAllBytes(name string, pattern []byte) []Location {
+	c.t.Helper()
 	keys := c.readDataKeys()
-	return c.searchFiles(name, func(content []byte) int {
-		if offset := bytes.Index(content, pattern); offset >= 0 {
-			return offset
+	return c.searchFiles(name, pattern, func(content []byte) []byte {
+		if bytes.Contains(content, pattern) {
+			return content
 		}
-		return bytes.Index(decryptRecords(content, keys), pattern)
+		return decryptRecords(content, keys)
 	})
 }
 
 // FindStoredBytes is FindBytes without decryption.
 func (c *Cluster) FindStoredBytes(name string, pattern []byte) []Location {
 	c.t.Helper()
-	return c.searchFiles(name, func(content []byte) int { return bytes.Index(content, pattern) })
+	return selectFirstOfEachFile(c.searchFiles(name, pattern, func(content []byte) []byte { return content }))
+}
+
+func selectFirstOfEachFile(locations []Location) []Location {
+	return slices.CompactFunc(locations, func(a, b Location) bool { return a.Path == b.Path })
 }
 
 // ReadStoredBytes returns size bytes from location, as the disk holds them.
@@ -67,7 +80,7 @@ func (c *Cluster) ReadStoredBytes(location Location, size int) []byte {
 	return content[location.Offset:][:size]
 }
 
-func (c *Cluster) searchFiles(name string, findOffset func(content []byte) int) []Location {
+func (c *Cluster) searchFiles(name string, pattern []byte, decode func(content []byte) []byte) []Location {
 	c.t.Helper()
 	var locations []Location
 	require.NoError(c.t,
@@ -76,8 +89,9 @@ func (c *Cluster) searchFiles(name string, findOffset func(content []byte) int) 
 				return err
 			}
 			content, err := os.ReadFile(path)
-			if offset := findOffset(content); offset >= 0 {
-				locations = append(locations, Location{path, int64(offset)})
+			decoded := decode(content)
+			for _, rest, isFound := bytes.Cut(decoded, pattern); isFound; _, rest, isFound = bytes.Cut(rest, pattern) {
+				locations = append(locations, Location{path, int64(len(decoded) - len(rest) - len(pattern))})
 			}
 			if os.IsNotExist(err) {
 				return nil // A running node removed the file.
@@ -99,10 +113,23 @@ func (c *Cluster) ListHolders(pattern []byte) []string {
 	return names
 }
 
-// CorruptBytes inverts the first byte of pattern in the node's files, which must contain it.
+// WaitForHolders returns ListHolders once it has count nodes. A hedged write leaves surplus copies until they are
+// collected.
+func (c *Cluster) WaitForHolders(pattern []byte, count int) (holders []string) {
+	c.t.Helper()
+	WaitUntil(c.t, func() error {
+		if holders = c.ListHolders(pattern); len(holders) != count {
+			return fmt.Errorf("%v hold the pattern, expected %d nodes", holders, count)
+		}
+		return nil
+	})
+	return holders
+}
+
+// CorruptBytes inverts the first byte of each occurrence of pattern in the node's files, which must contain it.
 func (c *Cluster) CorruptBytes(name string, pattern []byte) {
 	c.t.Helper()
-	locations := c.FindBytes(name, pattern)
+	locations := c.findAllBytes(name, pattern)
 	require.NotEmpty(c.t, locations, "%s does not hold the pattern", name)
 	for _, location := range locations {
 		c.OverwriteBytes(location, []byte{^c.ReadStoredBytes(location, 1)[0]})
@@ -117,7 +144,7 @@ func (c *Cluster) CorruptEveryCopy(patterns ...[]byte) {
 	invertedBytes := map[Location]byte{}
 	for _, name := range names {
 		for _, pattern := range patterns {
-			locations := c.FindBytes(name, pattern)
+			locations := c.findAllBytes(name, pattern)
 			require.NotEmpty(c.t, locations, "%s does not hold the pattern", name)
 			for _, location := range locations {
 				invertedBytes[location] = ^c.ReadStoredBytes(location, 1)[0]

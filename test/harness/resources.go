@@ -28,7 +28,7 @@ const (
 	fixedPort = 32000
 	// processorsPerCluster sets how many tests may run clusters at once on a machine. Servers with the race detector
 	// take more CPU time.
-	processorsPerCluster, processorsPerRaceCluster = 2, 4
+	processorsPerCluster, processorsPerRaceCluster = 3, 4
 )
 
 // Timeout bounds each wait for a condition. It is far above what a loaded machine needs.

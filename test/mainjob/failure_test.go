@@ -152,6 +152,17 @@ func TestCorruptReplicaIsNeverServed(t *testing.T) {
 	bucket := cluster.CreateBucket("photos")
 	dataNodes := cluster.ListNames(harness.RoleData)
 
+	// This case comes first. The repairs of the other leave garbage, whose compaction could move an intact record
+	// while the test corrupts its former copy.
+	content := bucket.PutRandomObject("lost", 100000)
+	cluster.CorruptEveryCopy(content[50000:][:patternSize])
+	for _, byteRange := range []*string{nil, aws.String("bytes=49990-50010")} {
+		_, err := bucket.Client.GetObject(t.Context(), &s3.GetObjectInput{
+			Bucket: &bucket.Name, Key: aws.String("lost"), Range: byteRange,
+		})
+		require.GreaterOrEqual(t, harness.GetHTTPStatus(err), http.StatusInternalServerError, "%v", err)
+	}
+
 	// Whichever replica the gateway prefers, it is corrupt for two of these objects.
 	for _, intactNode := range dataNodes {
 		content := bucket.PutRandomObject(intactNode, 100000)
@@ -161,14 +172,5 @@ func TestCorruptReplicaIsNeverServed(t *testing.T) {
 			}
 		}
 		bucket.RequireObject(intactNode, content)
-	}
-
-	content := bucket.PutRandomObject("lost", 100000)
-	cluster.CorruptEveryCopy(content[50000:][:patternSize])
-	for _, byteRange := range []*string{nil, aws.String("bytes=49990-50010")} {
-		_, err := bucket.Client.GetObject(t.Context(), &s3.GetObjectInput{
-			Bucket: &bucket.Name, Key: aws.String("lost"), Range: byteRange,
-		})
-		require.GreaterOrEqual(t, harness.GetHTTPStatus(err), http.StatusInternalServerError, "%v", err)
 	}
 }

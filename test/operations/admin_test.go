@@ -28,14 +28,7 @@ func TestLocateNamesTheNodesThatHoldIntactCopies(t *testing.T) {
 	bucket := cluster.CreateBucket("photos")
 	bucket.PutRandomObject("photo", 1000)
 	pattern := bucket.PutRandomObject("photo", 1000)[:64]
-	// A hedged write leaves surplus copies until they are collected.
-	var holders []string
-	harness.WaitUntil(t, func() error {
-		if holders = cluster.ListHolders(pattern); len(holders) != 3 {
-			return fmt.Errorf("%v hold the object, expected 3 nodes", holders)
-		}
-		return nil
-	})
+	holders := cluster.WaitForHolders(pattern, 3)
 	require.Equal(t, holders, locateObject(t, cluster, "photo").Nodes)
 
 	cluster.Run("background", "pause")

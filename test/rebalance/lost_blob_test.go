@@ -46,13 +46,7 @@ func TestRetirementWaitsForDropLostIfEveryCopyIsCorrupt(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{DataNodeCount: 4, GCGrace: 4 * time.Second})
 	pattern := cluster.CreateBucket("photos").PutRandomObject("corrupt", 1000)[:32]
-	var holders []string
-	for _, name := range cluster.ListNames(harness.RoleData) {
-		if len(cluster.FindBytes(name, pattern)) > 0 {
-			holders = append(holders, name)
-		}
-	}
-	require.Len(t, holders, 3)
+	holders := cluster.WaitForHolders(pattern, 3)
 	cluster.Pause(holders...)
 	for _, name := range holders {
 		cluster.CorruptBytes(name, pattern)

@@ -3,7 +3,6 @@ package salvage
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -136,15 +135,7 @@ func TestSalvageRebuildsEverythingWithoutABackup(t *testing.T) {
 	upload.uploadPart(2, 0)
 	expected["video"] = upload.completeUpload(1, 2)
 	other := c.CreateBucket("other").PutRandomObject("photo0", 100)
-	// A hedged write leaves further copies until they are collected.
-	var holders []string
-	harness.WaitUntil(t, func() error {
-		holders = c.ListHolders(expected["photo1"][:32])
-		if len(holders) != 3 {
-			return fmt.Errorf("%v hold photo1, expected 3 nodes", holders)
-		}
-		return nil
-	})
+	holders := c.WaitForHolders(expected["photo1"][:32], 3)
 	for _, name := range holders[1:] {
 		c.CorruptBytes(name, expected["photo1"][:32])
 	}
