@@ -30,8 +30,9 @@ type testCluster struct {
 
 	mutex sync.Mutex
 	blobs map[model.BlobID][]byte
-	// addedGenerations are reported on top of the index's generation.
-	addedGenerations model.Generation
+	// addedGenerations are reported on top of the index's generation. unobservedGenerations join them at the next
+	// query, because a client learns the state only from responses.
+	addedGenerations, unobservedGenerations model.Generation
 	// staleCount is the number of further placements that are made invalid.
 	staleCount int
 	// appliedCommands are those that the index has accepted.
@@ -117,6 +118,7 @@ func (c *testCluster) Query(
 ) (indexquery.QueryResult, indexquery.State, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.addedGenerations, c.unobservedGenerations = c.addedGenerations+c.unobservedGenerations, 0
 	results, _, err := c.index.Read([]indexquery.Query{query})
 	if err != nil {
 		return indexquery.QueryResult{}, indexquery.State{}, err

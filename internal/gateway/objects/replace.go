@@ -46,6 +46,7 @@ func (s *Store) ReplaceBlobs(
 		}},
 	}
 	defer func() {
+		upload.endRenewals()
 		if err != nil && upload.uploadID != 0 {
 			err = upload.abandonInternalUpload(ctx, err)
 		}

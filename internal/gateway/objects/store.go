@@ -6,6 +6,8 @@ import (
 	"context"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/md5lanes"
 	"photostore/internal/cluster/indexcmd"
@@ -43,11 +45,16 @@ type Store struct {
 	hasher *md5lanes.Hasher
 	// aborts are the commits that free the blobs of failed uploads.
 	aborts sync.WaitGroup
+	// stateRefreshes limits the queries by which all renewals together learn the generation.
+	stateRefreshes *rate.Limiter
 }
 
 // NewStore returns a store whose transfers hold their blobs within memory.
 func NewStore(index Index, blobs Blobs, keys Keys, memory *Memory) *Store {
-	return &Store{index: index, blobs: blobs, keys: keys, memory: memory, hasher: md5lanes.NewHasher()}
+	return &Store{
+		index: index, blobs: blobs, keys: keys, memory: memory, hasher: md5lanes.NewHasher(),
+		stateRefreshes: rate.NewLimiter(rate.Every(renewalPollInterval/2), 1),
+	}
 }
 
 // Close waits for the commits that outlive their requests.

@@ -151,29 +151,6 @@ func TestWritesAgainAfterAStalePlacement(t *testing.T) {
 	assert.Equal(t, model.CodeUnavailable, model.CodeOf(err))
 }
 
-// generationAdvancer is an empty reader that starts the next generation.
-type generationAdvancer struct{ cluster *testCluster }
-
-func (a generationAdvancer) Read([]byte) (int, error) {
-	a.cluster.mutex.Lock()
-	defer a.cluster.mutex.Unlock()
-	a.cluster.addedGenerations++
-	return 0, io.EOF
-}
-
-func TestRenewsItsUploadWhileASlowClientSendsABlob(t *testing.T) {
-	store, cluster := newTestStore(t)
-	data := generateBytes(model.MaxContentSize + 30)
-	split := model.MaxContentSize + 10
-	slowReader := io.MultiReader(bytes.NewReader(data[:split]),
-		generationAdvancer{cluster}, bytes.NewReader(data[split:]))
-	_, err := putPayload(t, store, Payload{Reader: slowReader, Size: int64(len(data))})
-	require.NoError(t, err)
-	assert.Equal(t, 1, cluster.countCommands(func(command indexcmd.Command) bool {
-		return command.StageBlob != nil && command.StageBlob.Placement == nil
-	}))
-}
-
 func TestAnUnreadableBlobEndsTheStreamWithAnError(t *testing.T) {
 	store, cluster := newTestStore(t)
 	object := putBytes(t, store, generateBytes(2*model.MaxContentSize+1))

@@ -37,8 +37,8 @@ type transfer struct {
 	payload   Payload
 	// uploadID is zero until a PUT needs its internal upload.
 	uploadID model.UploadID
-	// renewedGeneration is the generation in which the upload's expiry was last postponed.
-	renewedGeneration model.Generation
+	// stopRenewals is nil until ensureUpload has succeeded.
+	stopRenewals func()
 
 	memory   reservation
 	digester *digester
@@ -65,6 +65,7 @@ type commandBuilder func(
 func (t *transfer) storeAndCommit(
 	ctx context.Context, buildCommand commandBuilder,
 ) (result indexcmd.CommandResult, err error) {
+	defer t.endRenewals()
 	// The source of a copy has been admitted for both sides.
 	if !t.isCopy() {
 		if err := t.store.memory.admitTransfer(ctx, t.getSizeLimit(), admission.UploadedByteCost); err != nil {
@@ -83,7 +84,7 @@ func (t *transfer) storeAndCommit(
 			return result, err
 		}
 		blob := allocateBlob(int(capacity))
-		isLast, err := t.receiveBlob(ctx, blob)
+		isLast, err := t.receiveBlob(blob)
 		if err == nil && isLast {
 			defer blob.releaseBuffer()
 			return t.commitLastBlob(ctx, blob, buildCommand)
@@ -133,7 +134,7 @@ func (t *transfer) getSizeLimit() int64 {
 
 // receiveBlob fills blob, which stays empty only if the payload is. isLast means that the
 // payload's reader has returned io.EOF.
-func (t *transfer) receiveBlob(ctx context.Context, blob *outgoingBlob) (isLast bool, err error) {
+func (t *transfer) receiveBlob(blob *outgoingBlob) (isLast bool, err error) {
 	blob.hashing, blob.payloadOffset = t.digester.backgroundMD5, t.digester.size
 	blob.appendContent(t.lookahead)
 	for offset := 0; offset < blob.capacity && err == nil; offset += model.BlockContentSize {
@@ -142,9 +143,6 @@ func (t *transfer) receiveBlob(ctx context.Context, blob *outgoingBlob) (isLast 
 			var count int
 			count, err = t.payload.Reader.Read(block[blob.contentSize-offset:])
 			blob.contentSize += count
-			if err == nil && len(t.staged)+len(t.staging) > 0 {
-				err = t.renewUpload(ctx)
-			}
 		}
 		t.digester.addBytes(block[:blob.contentSize-offset])
 	}
@@ -182,29 +180,27 @@ func (t *transfer) getUploadRef() indexcmd.UploadRef {
 	return indexcmd.UploadRef{Target: indexcmd.ObjectKey{Bucket: t.bucket.ID, Key: t.key}, ID: t.uploadID}
 }
 
+// ensureUpload keeps the upload from expiring until endRenewals.
 func (t *transfer) ensureUpload(ctx context.Context) error {
-	if t.uploadID != 0 {
-		return nil
+	if t.uploadID == 0 {
+		result, err := t.store.index.CommitFor(ctx, t.requester, indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{
+			Bucket: t.bucket.ID, Upload: model.Upload{Key: t.key, IsInternal: true},
+		}})
+		if err != nil {
+			return err
+		}
+		t.uploadID = result.Upload
 	}
-	result, err := t.store.index.CommitFor(ctx, t.requester, indexcmd.Command{CreateUpload: &indexcmd.CreateUpload{
-		Bucket: t.bucket.ID, Upload: model.Upload{Key: t.key, IsInternal: true},
-	}})
-	t.uploadID = result.Upload
-	return err
+	if t.stopRenewals == nil {
+		t.stopRenewals = t.store.startRenewals(ctx, t.getUploadRef())
+	}
+	return nil
 }
 
-// renewUpload postpones the upload's expiry once in each generation, so that a client may take
-// longer than the grace period to send one blob.
-func (t *transfer) renewUpload(ctx context.Context) error {
-	generation := t.store.index.GetState().Generation
-	if generation == t.renewedGeneration {
-		return nil
+func (t *transfer) endRenewals() {
+	if t.stopRenewals != nil {
+		t.stopRenewals()
 	}
-	t.renewedGeneration = generation
-	_, err := t.store.index.CommitFor(ctx, t.requester, indexcmd.Command{
-		StageBlob: &indexcmd.StageBlob{Upload: t.getUploadRef()},
-	})
-	return err
 }
 
 // abandonInternalUpload frees the staged blobs of a failed PUT early, and returns the error for
@@ -224,7 +220,7 @@ func (t *transfer) abandonInternalUpload(ctx context.Context, cause error) error
 // startStaging takes ownership of blob.
 func (t *transfer) startStaging(ctx context.Context, blob *outgoingBlob) {
 	outcome := make(chan stageOutcome, 1)
-	t.staging, t.renewedGeneration = append(t.staging, outcome), t.store.index.GetState().Generation
+	t.staging = append(t.staging, outcome)
 	t.sealer.drawSeal(blob)
 	t.sealer.describeBlob(blob, nil)
 	go func() {

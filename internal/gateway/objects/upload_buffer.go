@@ -51,19 +51,17 @@ type uploadBuffer struct {
 
 // receiveBlob buffers up to capacity bytes, and one more that shows whether the payload ends. It
 // returns their number. It takes ownership of held, which may be empty, and returns a reservation that
-// the caller releases, also after an error. afterRead is called after each successful read.
+// the caller releases, also after an error.
 func (b *uploadBuffer) receiveBlob(
-	ctx context.Context, capacity int64, held reservation, isResumed bool, afterRead func() error,
+	ctx context.Context, capacity int64, held reservation, isResumed bool,
 ) (size int64, reserved reservation, err error) {
 	b.capacity, b.reserved = capacity, held
-	size, err = b.receiveBytes(maxUnmeteredSize, afterRead)
+	size = b.receiveBytes(maxUnmeteredSize)
 	for err == nil && b.sourceErr == nil && size <= capacity {
 		if b.reserved.blobCount == 0 && (b.spooled == nil || b.isSpoolFull) {
 			b.reserved, err = b.memory.reserveBlob(ctx, directionUpload, capacity, isResumed || b.isSpoolFull)
 		} else {
-			var addedSize int64
-			addedSize, err = b.receiveBytes(capacity+1-size, afterRead)
-			size += addedSize
+			size += b.receiveBytes(capacity + 1 - size)
 		}
 	}
 	reserved, b.reserved = b.reserved, reservation{}
@@ -75,29 +73,26 @@ func (b *uploadBuffer) receiveBlob(
 
 // receiveBytes reads until it has maxSize bytes, sourceErr is set, or the spool is full and nothing is
 // reserved. On return the timer is inert.
-func (b *uploadBuffer) receiveBytes(maxSize int64, afterRead func() error) (size int64, err error) {
+func (b *uploadBuffer) receiveBytes(maxSize int64) (size int64) {
 	defer b.setSlowDeadline(time.Time{})
-	for nextProgressSize := int64(0); size < maxSize && b.sourceErr == nil && err == nil; {
+	for nextProgressSize := int64(0); size < maxSize && b.sourceErr == nil; {
 		if size >= nextProgressSize {
 			nextProgressSize = size + spool.ProgressSize
 			b.setSlowDeadline(time.Now().Add(spool.SlowWait))
 		}
 		chunk := buffer.Get(int(min(b.getChunkSize(), maxSize-size)))
 		filledSize := 0
-		for filledSize < chunk.Len() && b.sourceErr == nil && err == nil {
+		for filledSize < chunk.Len() && b.sourceErr == nil {
 			var count int
 			count, b.sourceErr = b.source.Read(chunk.Bytes[filledSize:])
 			filledSize += count
-			if b.sourceErr == nil {
-				err = afterRead()
-			}
 		}
 		chunk.Bytes, size = chunk.Bytes[:filledSize], size+int64(filledSize)
 		if needsReservation := b.addChunk(chunk); needsReservation {
 			break
 		}
 	}
-	return size, err
+	return size
 }
 
 func (b *uploadBuffer) getChunkSize() int64 {
@@ -240,11 +235,6 @@ func (t *transfer) prepareBlob(ctx context.Context) (capacity int64, err error) 
 	t.uploadBuffer.discardBytes()
 	lookaheadSize, isResumed := int64(len(t.lookahead)), len(t.staged) > 0
 	var size int64
-	size, t.memory, err = t.uploadBuffer.receiveBlob(ctx, capacity-lookaheadSize, t.memory, isResumed, func() error {
-		if isResumed {
-			return t.renewUpload(ctx)
-		}
-		return nil
-	})
+	size, t.memory, err = t.uploadBuffer.receiveBlob(ctx, capacity-lookaheadSize, t.memory, isResumed)
 	return min(capacity, lookaheadSize+size), err
 }
