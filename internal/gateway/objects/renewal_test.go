@@ -35,8 +35,8 @@ func TestRenewsItsUploadWhileASlowClientSendsABlob(t *testing.T) {
 	store, cluster := newTestStore(t)
 	data := generateBytes(model.MaxContentSize + 30)
 	split := model.MaxContentSize + 10
-	slowReader := io.MultiReader(bytes.NewReader(data[:split]), blockedReader{t, cluster}, bytes.NewReader(data[split:]))
-	_, err := putPayload(t, store, Payload{Reader: slowReader, Size: int64(len(data))})
+	body := io.MultiReader(bytes.NewReader(data[:split]), blockedReader{t, cluster}, bytes.NewReader(data[split:]))
+	_, err := putPayload(t, store, Payload{Reader: body, Size: int64(len(data))})
 	require.NoError(t, err)
 	require.Equal(t, 1, cluster.countCommands(isRenewal))
 }

@@ -104,7 +104,7 @@ func (s Source) replayLog(ctx context.Context, plan replayPlan, rebuilt *index.I
 	if !isOfChain || record.Applied.Index != plan.checkpoint.index {
 		return forkErr
 	}
-	applyEntries := func(previous model.Witness, entries []model.LogEntry) error {
+	applyEntries := func(submit func([]model.LogEntry) error, previous model.Witness, entries []model.LogEntry) error {
 		var unapplied []model.LogEntry
 		previousID := previous.GetEntryID()
 		for _, entry := range entries {
@@ -118,7 +118,7 @@ func (s Source) replayLog(ctx context.Context, plan replayPlan, rebuilt *index.I
 			previousID = entry.ID
 		}
 		if len(unapplied) > 0 {
-			if err := replica.ReplayEntries(rebuilt, unapplied); err != nil {
+			if err := submit(unapplied); err != nil {
 				return err
 			}
 			s.OnProgress(record.Applied.Index-plan.checkpoint.index, plan.lastIndex-plan.checkpoint.index)
@@ -128,6 +128,11 @@ func (s Source) replayLog(ctx context.Context, plan replayPlan, rebuilt *index.I
 		}
 		return ctx.Err()
 	}
-	scanner := logScanner{chain: plan.chain, recoveryKey: s.RecoveryKey, visit: applyEntries}
-	return scanner.scanFrom(plan.checkpoint.index)
+	return replica.ReplayLog(rebuilt, func(submit func([]model.LogEntry) error) error {
+		visit := func(previous model.Witness, entries []model.LogEntry) error {
+			return applyEntries(submit, previous, entries)
+		}
+		scanner := logScanner{chain: plan.chain, recoveryKey: s.RecoveryKey, visit: visit}
+		return scanner.scanFrom(plan.checkpoint.index)
+	})
 }

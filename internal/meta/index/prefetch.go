@@ -30,7 +30,11 @@ func (x *Index) Prefetch(proposals []model.Proposal) {
 	for len(proposals) > 0 && proposals[0].Index <= x.batchCache.getExecutedIndex() {
 		proposals = proposals[1:]
 	}
-	for batches := x.decodeBatches(proposals); len(batches) > 0; {
+	x.prefetchInChunks(x.decodeBatches(proposals))
+}
+
+func (x *Index) prefetchInChunks(batches []*sharedBatch) {
+	for len(batches) > 0 {
 		batchCount := 0
 		for targetCount := 0; batchCount < len(batches) && targetCount < maxPrefetchedTargetCount; batchCount++ {
 			targetCount += len(batches[batchCount].targets)

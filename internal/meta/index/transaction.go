@@ -83,8 +83,13 @@ func (q *transactionQueue) clear() {
 
 // StartApply implements consensus.StateMachine. It is the execution.
 func (x *Index) StartApply(proposals []model.Proposal, position model.AppliedPosition) error {
+	return x.executeBatches(proposals, x.decodeBatches(proposals), position)
+}
+
+func (x *Index) executeBatches(
+	proposals []model.Proposal, batches []*sharedBatch, position model.AppliedPosition,
+) error {
 	return x.executeTransaction(position, func(t *apply.Transaction, predecessors []*writeSet) [][]byte {
-		batches := x.decodeBatches(proposals)
 		x.batchCache.dropBatches(position.Index)
 		x.prefetchRows(t, batches, predecessors)
 		results := make([][]byte, len(proposals))

@@ -154,10 +154,19 @@ func (r *rebuild) collectEvidence(ctx context.Context) {
 	r.reader.CollectEvidence(ctx, r.cluster, &r.evidence)
 }
 
+// endSearch is a method of logclient.Finder.
+type endSearch func(logclient.Finder, context.Context) (*recoverylog.FrameHeader, error)
+
 // searchEnd replaces r.end by the result of search, unless that fails.
-func (r *rebuild) searchEnd(
-	ctx context.Context, search func(logclient.Finder, context.Context) (*recoverylog.FrameHeader, error),
-) error {
+func (r *rebuild) searchEnd(ctx context.Context, search endSearch) error {
+	end, err := r.runSearch(ctx, search)
+	if err == nil {
+		r.end = end
+	}
+	return err
+}
+
+func (r *rebuild) runSearch(ctx context.Context, search endSearch) (*recoverylog.FrameHeader, error) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	end, err := search(logclient.Finder{
@@ -171,10 +180,9 @@ func (r *rebuild) searchEnd(
 		},
 	}, ctx)
 	if err != nil {
-		return fmt.Errorf("%w: %s", ErrUnknownEnd, err.Error())
+		return nil, fmt.Errorf("%w: %s", ErrUnknownEnd, err.Error())
 	}
-	r.end = end
-	return nil
+	return end, nil
 }
 
 // verifyEnd asks every data node that placementMap names or that has announced itself, and then reads the end again.

@@ -27,9 +27,6 @@ import (
 	"photostore/internal/meta/logclient"
 )
 
-// maxReplayBatchBytes bounds the proposals of one transaction.
-const maxReplayBatchBytes = 1 << 20
-
 // Source names the state to rebuild.
 type Source struct {
 	// Backup is unused if its Directory is empty.
@@ -217,7 +214,7 @@ func (r *rebuild) installCheckpoint(ctx context.Context, rebuilt *index.Index) e
 		return fmt.Errorf("%w: its first checkpoint was never completed", logchain.ErrGap)
 	}
 	// The download can take hours, so a gap after it is found first.
-	if _, err := r.reader.OpenLog(ctx, stored.Applied, r.end); err != nil && !r.AcceptsLoss {
+	if _, err := r.openLog(ctx, stored.Applied, r.end.Last); err != nil && !r.AcceptsLoss {
 		return err
 	}
 	reportProgress := func(readBytes int64) {
@@ -242,31 +239,4 @@ func (r *rebuild) installCheckpoint(ctx context.Context, rebuilt *index.Index) e
 	}
 	r.addIndex(rebuilt)
 	return nil
-}
-
-// replayLog continues rebuilt up to last, which is in the frames after the newest segment. With AcceptsLoss it applies
-// the entries before a gap.
-func (r *rebuild) replayLog(ctx context.Context, rebuilt *index.Index, last model.EntryID) error {
-	firstIndex, end := r.history.LastIndex, *r.end
-	end.Last = last
-	replayRun := func(run logchain.Run) error {
-		for entries := range run.SplitEntries(maxReplayBatchBytes) {
-			if err := errors.Join(replica.ReplayEntries(rebuilt, entries), ctx.Err()); err != nil {
-				return err
-			}
-			for _, entry := range entries {
-				r.history = r.history.Append(entry.ID)
-			}
-			r.OnProgress(fmt.Sprintf("replayed %d of %d log entries",
-				r.history.LastIndex-firstIndex, last.Index-firstIndex))
-		}
-		return nil
-	}
-	return r.retryWithMoreDisks(ctx, func() error {
-		log, gap := r.reader.OpenLog(ctx, r.history.GetLastEntry(), &end)
-		if gap != nil && !r.AcceptsLoss {
-			return gap
-		}
-		return errors.Join(gap, log.VisitRuns(ctx, replayRun))
-	})
 }

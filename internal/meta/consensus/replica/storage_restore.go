@@ -55,20 +55,34 @@ func (s *Storage) ContinueLineage(record Record) error {
 	})
 }
 
-// ReplayEntries applies entries, which follow the last applied one, to a machine that belongs to no group.
-// It ignores the changes of the member list, because a restore replaces it.
-func ReplayEntries(machine StateMachine, entries []model.LogEntry) error {
+// Replayer is a state machine that belongs to no group. index.Index documents Replay.
+type Replayer interface {
+	GetPosition() model.AppliedPosition
+	Replay(read func(submit func([]model.Proposal, model.AppliedPosition) error) error) error
+}
+
+// ReplayLog applies the entries that read submits, which follow the last applied one, in one transaction for each
+// call. It ignores the changes of the member list, because a restore replaces it.
+func ReplayLog(machine Replayer, read func(submit func([]model.LogEntry) error) error) error {
 	record, err := DecodeRecord(machine.GetPosition())
 	if err != nil {
 		return err
 	}
-	var proposals []model.Proposal
-	for _, entry := range entries {
-		record.Applied = entry.ID
-		if len(entry.Proposal) > 0 {
-			proposals = append(proposals, model.Proposal{Index: model.LogIndex(entry.ID.Index), Data: entry.Proposal})
-		}
-	}
-	_, err = machine.Apply(proposals, record.EncodePosition())
-	return err
+	return machine.Replay(func(submit func([]model.Proposal, model.AppliedPosition) error) error {
+		return read(func(entries []model.LogEntry) error {
+			var proposals []model.Proposal
+			for _, entry := range entries {
+				if record.Applied = entry.ID; len(entry.Proposal) > 0 {
+					index := model.LogIndex(entry.ID.Index)
+					proposals = append(proposals, model.Proposal{Index: index, Data: entry.Proposal})
+				}
+			}
+			return submit(proposals, record.EncodePosition())
+		})
+	})
+}
+
+// ReplayEntries is ReplayLog for one transaction.
+func ReplayEntries(machine Replayer, entries []model.LogEntry) error {
+	return ReplayLog(machine, func(submit func([]model.LogEntry) error) error { return submit(entries) })
 }
