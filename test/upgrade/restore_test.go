@@ -40,6 +40,35 @@ func restoreOldBackup(t *testing.T, release oldRelease) {
 
 // Without the log directories, only the anchors on the data disks show that the cluster has had a recovery log.
 func TestBackupWithoutARecoveryLogIsRefusedOnceTheDisksHaveOne(t *testing.T) {
+	cluster, backup := upgradeToLogDirectories(t)
+	client := cluster.ConnectMetadata()
+	placementMap, err := client.RefreshMap(t.Context())
+	require.NoError(t, err)
+	harness.WaitUntil(t, func() error {
+		for node := range placementMap.Nodes() {
+			evidence, err := wire.MethodReadLogEvidence.Call(
+				t.Context(), client.GetTransport(), node.Address, &node.Disk)
+			if err == nil && evidence.Anchor != nil {
+				return nil
+			}
+		}
+		return errors.New("no data disk has an anchor")
+	})
+	cluster.Kill(cluster.ListNames(harness.RoleData)...)
+	requireRefusalWithoutLogDirectories(t, cluster, backup)
+}
+
+// A node writes its first anchor only after the first checkpoint. The test removes the anchors to return to that time.
+func TestBackupWithoutARecoveryLogIsRefusedBeforeTheFirstAnchor(t *testing.T) {
+	cluster, backup := upgradeToLogDirectories(t)
+	cluster.Kill(cluster.ListNames(harness.RoleData)...)
+	for _, name := range cluster.ListNames(harness.RoleData) {
+		require.NoError(t, os.RemoveAll(filepath.Join(cluster.Dev.GetNodeDirectory(name), "log-anchor")))
+	}
+	requireRefusalWithoutLogDirectories(t, cluster, backup)
+}
+
+func upgradeToLogDirectories(t *testing.T) (_ *harness.Cluster, oldBackup string) {
 	cluster := startOldCluster(t, release040)
 	currentBinary, backup := cluster.Dev.Executable, filepath.Join(t.TempDir(), "backup")
 	cluster.Dev.Executable = release040.getBinary(t)
@@ -54,20 +83,12 @@ func TestBackupWithoutARecoveryLogIsRefusedOnceTheDisksHaveOne(t *testing.T) {
 	cluster.StartAll()
 	waitForNewestFormat(t, cluster)
 	cluster.WaitUntilRecoverable()
-	client, dataNodes := cluster.ConnectMetadata(), cluster.ListNames(harness.RoleData)
-	placementMap, err := client.RefreshMap(t.Context())
-	require.NoError(t, err)
-	harness.WaitUntil(t, func() error {
-		for node := range placementMap.Nodes() {
-			evidence, err := wire.MethodReadLogEvidence.Call(
-				t.Context(), client.GetTransport(), node.Address, &node.Disk)
-			if err == nil && evidence.Anchor != nil {
-				return nil
-			}
-		}
-		return errors.New("no data disk has an anchor")
-	})
-	cluster.Kill(dataNodes...)
+	return cluster, backup
+}
+
+// requireRefusalWithoutLogDirectories needs stopped data nodes.
+func requireRefusalWithoutLogDirectories(t *testing.T, cluster *harness.Cluster, backup string) {
+	dataNodes := cluster.ListNames(harness.RoleData)
 	cluster.WipeMetadata()
 	require.NoError(t, os.RemoveAll(filepath.Dir(cluster.Dev.GetSSDDirectory(dataNodes[0]))))
 	cluster.Start(dataNodes...)

@@ -39,6 +39,7 @@ func (n *node) handleReadLogEvidence(_ context.Context, disk *model.DiskID) (*wi
 	state := n.meta.GetState()
 	return &wire.LogEvidence{
 		Lineage: state.Lineage, Index: state.Index, Witness: state.Witness.GetEntryID(), Group: state.Witness.Group,
-		Anchor: n.anchor.GetHeader(),
+		Anchor:              n.anchor.GetHeader(),
+		HasLostLogDirectory: len(n.logDirectory.LostPaths) > 0 || n.logDirectory.Failure != nil,
 	}, nil
 }

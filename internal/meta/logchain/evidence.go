@@ -101,3 +101,13 @@ func (e *Evidence) FindNewestAnchor() (newest *recoverylog.FrameHeader) {
 	}
 	return newest
 }
+
+// MayHaveLog reports whether a disk has a frame or an anchor, or may have lost its frames before it had an anchor.
+func (e *Evidence) MayHaveLog() bool {
+	for _, known := range e.disks {
+		if known.Anchor != nil || known.HasLostLogDirectory {
+			return true
+		}
+	}
+	return e.Newest != nil
+}

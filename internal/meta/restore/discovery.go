@@ -216,7 +216,7 @@ func (r *rebuild) findLatestKnownEnd(ctx context.Context) *recoverylog.FrameHead
 }
 
 // precedesLog reports whether the backup precedes model.Format5, every data node that it has as up answers, and
-// none that answers has a frame or an anchor.
+// none that answers has a frame or an anchor, or has lost a log directory.
 func (r *rebuild) precedesLog(ctx context.Context) bool {
 	if r.formerMap == nil || r.formerFormat >= model.Format5 {
 		return false
@@ -231,7 +231,7 @@ func (r *rebuild) precedesLog(ctx context.Context) bool {
 		isSilent := func(node *ring.Node) bool {
 			return !node.Health.IsDown && node.State != ring.NodeRetired && !slices.Contains(answered, node.Disk)
 		}
-		hasLog := newest != nil || r.evidence.FindNewestAnchor() != nil
+		hasLog := newest != nil || r.evidence.MayHaveLog()
 		if hasLog || !slices.ContainsFunc(slices.Collect(r.formerMap.Nodes()), isSilent) {
 			return !hasLog
 		}
