@@ -7,6 +7,6 @@
 **Cause.** A backup without a recovery log implies `--accept-loss` if the cluster never had a log. The test for that asked only for frames, which are in the log directories.
 
 **Fix.** It also asks for the anchors on the data disks, and the restore refuses if one exists. The fix has no cost.
-A cluster that loses every log directory before it has saved its first anchor still looks like one without a log.
+A cluster that loses every log directory before it has saved its first anchor needed [a further fix](old-backup-hides-lost-frames.md).
 
 **Test.** `TestBackupWithoutARecoveryLogIsRefusedOnceTheDisksHaveOne`.

@@ -9,4 +9,7 @@
 **Not fixed.** Each copy would need a blob of its own for its descriptor. That costs every copy a write to N disks, and breaks the rule that versions share whole lists of blobs, on which their release, coding and `fsck` rely.
 The command and the manual now say that such copies must be repeated. An exact restore keeps them.
 
+Reading the copies from the recovery log was considered too. It helps only where the log has survived, and an exact restore then keeps them anyway. The key of a copy whose entry is in the gap is on no disk,
+so no change to the salvage alone can return it.
+
 **Test.** `TestKnownBugCopyAfterTheBackupIsNotSalvaged`, which is expected to fail.

@@ -12,7 +12,6 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
-	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
@@ -35,8 +34,6 @@ type checkpointer struct {
 	pausedUntil time.Time
 	// failedAddress is the member whose last upload failed.
 	failedAddress string
-	// checkedEpoch is that of the last placement map in which no blob was lost.
-	checkedEpoch model.Epoch
 }
 
 func (c *checkpointer) runStep(ctx context.Context) error {
@@ -45,9 +42,6 @@ func (c *checkpointer) runStep(ctx context.Context) error {
 	isUsable := chain.Complete.ID != 0 && chain.Complete.Applied.Index >= start
 	if start == 0 || (isUsable && time.Now().Before(c.pausedUntil)) {
 		return nil
-	}
-	if err := c.checkBlobs(); err != nil {
-		return err
 	}
 	source, isFound := selectSource(c.ListMembers(), c.failedAddress)
 	if !isFound || (isUsable && !c.isOutdated(ctx, chain, source)) {
@@ -69,39 +63,6 @@ func (c *checkpointer) runStep(ctx context.Context) error {
 	return nil
 }
 
-// checkBlobs updates Keeper.lacksBlob. Only a new checkpoint makes such a blob unnecessary, which then lets its
-// partition be confirmed again.
-func (c *checkpointer) checkBlobs() error {
-	placementMap := c.Index.GetMap()
-	if placementMap.GetEpoch() == c.checkedEpoch {
-		return nil
-	}
-	blobs, err := c.Index.ListRecoveryBlobs()
-	if err != nil {
-		return err
-	}
-	isLost := slices.ContainsFunc(blobs, func(blob model.BlobRef) bool { return isBlobLost(placementMap, blob.ID) })
-	if c.lacksBlob.Store(isLost); !isLost {
-		c.checkedEpoch = placementMap.GetEpoch()
-	}
-	return nil
-}
-
-// isBlobLost is false while the holders are only down, as they are after every power loss.
-func isBlobLost(placementMap *ring.Map, id model.BlobID) bool {
-	return lacksCopy(placementMap, id,
-		func(holder *ring.Node) bool { return holder.State == ring.NodeReplaced || holder.Health.IsDead })
-}
-
-// lacksCopy reports whether the holders that isAbsent selects may have every copy of the blob.
-func lacksCopy(placementMap *ring.Map, id model.BlobID, isAbsent func(*ring.Node) bool) bool {
-	partition := placementMap.LocateBlob(id)
-	absent := slices.DeleteFunc(slices.Clone(partition.ListHolders()),
-		func(holder model.NodeID) bool { return !isAbsent(placementMap.GetNode(holder)) })
-	return slices.Contains(partition.ListLostBlobs(), id) ||
-		(len(absent) >= placementMap.GetReplicaCount() && placementMap.MeasureRedundancy(partition).CopyCount == 0)
-}
-
 func isHealthy(member statusapi.MetaNodeStatus) bool {
 	return member.IsUp && member.Problem == "" && member.Role != "learner"
 }
@@ -121,13 +82,14 @@ func selectSource(members []statusapi.MetaNodeStatus, failedAddress string) (_ s
 }
 
 // isOutdated is also true after a rotation of the data key, because the log under the former key holds the new one.
+// Only a new checkpoint makes a lost blob unnecessary, which then lets its partition be confirmed again.
 func (c *checkpointer) isOutdated(ctx context.Context, chain *recoverylog.Chain, source statusapi.MetaNodeStatus) bool {
 	newest := chain.Complete
 	if newest.ID != chain.Linked.ID || chain.HasGarbage {
 		return false
 	}
 	_, now := c.Index.GetAppliedTime()
-	if c.lacksBlob.Load() || now.Sub(time.UnixMilli(newest.CreatedAt)).Abs() >= maxCheckpointAge ||
+	if c.assessBlobs() == blobLost || now.Sub(time.UnixMilli(newest.CreatedAt)).Abs() >= maxCheckpointAge ||
 		chain.SegmentBytes >= min(max(replayFactor*newest.SizeBytes, minReplayBytes), maxReplayBytes) ||
 		newest.Manifest.Seals.GetSeal(0).Key != c.Index.GetState().SealingKey {
 		return true
