@@ -16,4 +16,6 @@ type MemberLatencies struct {
 	IsStorageIdle bool          `cbor:"2,keyasint,omitempty"`
 	// RoundTrips has the members that answered a ping, by address.
 	RoundTrips map[string]time.Duration `cbor:"3,keyasint,omitempty"`
+	// WithheldShare is the share of the time in which the host withheld the CPU. Release 0.5.0 does not measure it.
+	WithheldShare *float64 `cbor:"4,keyasint,omitempty"`
 }

@@ -27,6 +27,11 @@ func (n *Node) useDetector(use func(*slowness.Detector)) {
 	use(n.detector)
 }
 
+// RecordWakeup is slowness.Detector.RecordWakeup.
+func (n *Node) RecordWakeup(delay time.Duration) {
+	n.useDetector(func(detector *slowness.Detector) { detector.RecordWakeup(delay) })
+}
+
 func (n *Node) handlePing(_ *rpc.Empty, _ *buffer.Buffer, responder rpc.Responder[wire.MemberLatencies]) {
 	var latencies wire.MemberLatencies
 	n.useDetector(func(detector *slowness.Detector) { latencies = detector.GetLatencies() })

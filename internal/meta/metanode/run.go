@@ -195,6 +195,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	var workers sync.WaitGroup
 	workers.Go(func() { n.runLeaderDuties(ctx) })
 	workers.Go(func() { n.runClockPolls(ctx) })
+	workers.Go(func() { n.sampleWakeups(ctx) })
 	workers.Go(func() { reserve.run(ctx) })
 	workers.Go(func() { n.runErasure(ctx, indexDirectory, &config) })
 	if isPebbleOffHeap {

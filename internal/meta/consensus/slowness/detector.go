@@ -6,6 +6,9 @@
 // trip in which enough others for a majority reach it. The others measure that round trip, because a process that
 // is short of CPU time cannot time its own pauses.
 //
+// Short pauses leave most round trips unchanged, yet a commit passes the leader several times and meets one of them.
+// So every member also measures the share of the time in which its host withholds the CPU.
+//
 // The comparison is relative, so a group whose members are all slow has no slow member. journal/slow-leader.md
 // explains the constants.
 package slowness
@@ -23,14 +26,17 @@ const (
 	// Window is the time between two calls of Detector.EndWindow.
 	Window = 500 * time.Millisecond
 
-	// A member is slow once its delay has exceeded slowFactor times that of a majority, plus slowMargin, in
-	// slowWindowCount windows in a row.
+	// A member is slow once it has been slower than each member of a majority in slowWindowCount windows in a row.
+	// It is slower than another if its delay, or its withheld share, exceeds the other's times a factor plus a margin.
 	slowFactor      = 3
 	slowMargin      = 30 * time.Millisecond
+	withheldFactor  = 2
+	withheldMargin  = 0.2
 	slowWindowCount = 5
 
 	// The successor of a slow leader has proved that the handover helped once it has had at most half of that
-	// leader's delay for proofWindowCount windows in a row. Without the proof it leads for holdWindowCount windows.
+	// leader's delay, or withheld share, for proofWindowCount windows in a row. Without the proof it leads for
+	// holdWindowCount windows.
 	proofWindowCount = 6
 	holdWindowCount  = int(10 * time.Minute / Window)
 )
@@ -39,6 +45,7 @@ const (
 type Detector struct {
 	address         string
 	writes, applies series
+	wakeups         wakeupSeries
 	// pings holds the peers that have answered in the current window.
 	pings     map[string]*pingSeries
 	latencies wire.MemberLatencies
@@ -59,17 +66,46 @@ type pingSeries struct {
 type member struct {
 	storage, roundTrip time.Duration
 	isStorageIdle      bool
-	// slowCount is the number of windows in a row in which the member was slower than majorityDelay allows.
-	slowCount     int
-	majorityDelay time.Duration
+	// withheldShare is nil if the member does not report it.
+	withheldShare *float64
+	// slowCount is the number of windows in a row in which the member was slower than a majority.
+	slowCount int
+	// fasterMajority, the fastest first, is nil unless the member was slower than it in the last window.
+	fasterMajority []string
+	// isStarved means that the member's delay alone would not make it slower than a majority.
+	isStarved bool
 }
 
 func (m member) getDelay() time.Duration { return m.storage + m.roundTrip }
 
+// hasLongerDelay allows for a lack of CPU time that both members share. That lengthens the queues of the member with
+// more work, which is whichever leads.
+func (m member) hasLongerDelay(other member) bool {
+	availableShare := 1.0
+	if m.withheldShare != nil && other.withheldShare != nil {
+		availableShare -= min(*m.withheldShare, *other.withheldShare)
+	}
+	return float64(m.getDelay())*availableShare*availableShare > float64(slowFactor*other.getDelay()+slowMargin)
+}
+
+// isSlower lets the delay decide if the two measures disagree, so that two members are never slower than each other.
+func (m member) isSlower(other member) bool {
+	return m.hasLongerDelay(other) || !other.hasLongerDelay(m) && m.withheldShare != nil &&
+		other.withheldShare != nil && *m.withheldShare > withheldFactor**other.withheldShare+withheldMargin
+}
+
+// isTwiceAsFast compares the measure that has made slow a slow member.
+func (m member) isTwiceAsFast(slow member) bool {
+	if slow.isStarved {
+		return m.withheldShare != nil && *m.withheldShare <= *slow.withheldShare/2
+	}
+	return m.getDelay() <= slow.getDelay()/2
+}
+
 // hold keeps leadership from circulating if the work of a leader is what makes a member slow.
 type hold struct {
 	predecessor      string
-	predecessorDelay time.Duration
+	predecessorState member
 	remainingCount   int
 	fastCount        int
 }
@@ -84,6 +120,9 @@ func (d *Detector) RecordWrite(duration time.Duration) { d.writes.addSample(dura
 
 // RecordApply takes the duration of one run of applied entries.
 func (d *Detector) RecordApply(duration time.Duration) { d.applies.addSample(duration) }
+
+// RecordWakeup takes the time for which the host kept a thread waiting after a sleep of about WakeupInterval.
+func (d *Detector) RecordWakeup(delay time.Duration) { d.wakeups.addSample(delay) }
 
 // RecordPing takes an answered ping.
 func (d *Detector) RecordPing(address string, roundTrip time.Duration, reply wire.MemberLatencies) {
@@ -103,19 +142,17 @@ func (d *Detector) EndWindow(voters []string, leader string) (successors []strin
 	previous, reports := d.members, d.collectReports()
 	d.members = measureMembers(voters, reports)
 	for address, current := range d.members {
-		majority := d.listFastestMajority(voters, address)
-		if majority == nil {
+		faster, majorityCount := d.listMembers(voters, current.isSlower), len(voters)/2+1
+		if len(faster) < majorityCount {
 			continue
 		}
-		current.majorityDelay = d.members[majority[len(majority)-1]].getDelay()
-		limit := slowFactor*current.majorityDelay + slowMargin
-		switch {
-		case current.getDelay() <= limit:
-		case current.isStorageIdle && current.roundTrip <= limit:
-			// One slow write must not count again in every idle window.
-			current.slowCount = previous[address].slowCount
-		default:
-			current.slowCount = previous[address].slowCount + 1
+		current.fasterMajority, current.slowCount = faster[:majorityCount], previous[address].slowCount
+		current.isStarved = len(d.listMembers(voters, current.hasLongerDelay)) < majorityCount
+		// One slow write must not count again in every idle window.
+		withoutStorage := current
+		withoutStorage.storage = 0
+		if !current.isStorageIdle || len(d.listMembers(voters, withoutStorage.isSlower)) >= majorityCount {
+			current.slowCount++
 		}
 		d.members[address] = current
 	}
@@ -123,13 +160,14 @@ func (d *Detector) EndWindow(voters []string, leader string) (successors []strin
 	if leader != d.address || d.members[d.address].slowCount < slowWindowCount || d.isHolding() {
 		return nil
 	}
-	return d.listFastestMajority(voters, d.address)
+	return d.members[d.address].fasterMajority
 }
 
 // collectReports starts a new window, and returns the latencies of this member and of those that have answered.
 func (d *Detector) collectReports() map[string]wire.MemberLatencies {
 	d.latencies = wire.MemberLatencies{
 		IsStorageIdle: len(d.writes.samples)+len(d.applies.samples) == 0, RoundTrips: map[string]time.Duration{},
+		WithheldShare: d.wakeups.endWindow(),
 	}
 	d.latencies.Storage = d.writes.endWindow() + d.applies.endWindow()
 	reports := map[string]wire.MemberLatencies{d.address: d.latencies}
@@ -154,25 +192,23 @@ func measureMembers(voters []string, reports map[string]wire.MemberLatencies) ma
 			slices.Sort(roundTrips)
 			members[address] = member{
 				storage: report.Storage, isStorageIdle: report.IsStorageIdle, roundTrip: roundTrips[peerCount-1],
+				withheldShare: report.WithheldShare,
 			}
 		}
 	}
 	return members
 }
 
-// listFastestMajority returns nil if the measured voters other than excluded are no majority.
-func (d *Detector) listFastestMajority(voters []string, excluded string) []string {
-	others := slices.DeleteFunc(slices.Clone(voters), func(address string) bool {
-		_, isMeasured := d.members[address]
-		return !isMeasured || address == excluded
+// listMembers returns the measured voters that match, by ascending delay.
+func (d *Detector) listMembers(voters []string, isMatch func(member) bool) []string {
+	matches := slices.DeleteFunc(slices.Clone(voters), func(address string) bool {
+		measured, isMeasured := d.members[address]
+		return !isMeasured || !isMatch(measured)
 	})
-	if len(others) <= len(voters)/2 {
-		return nil
-	}
-	slices.SortStableFunc(others, func(a, b string) int {
+	slices.SortStableFunc(matches, func(a, b string) int {
 		return cmp.Compare(d.members[a].getDelay(), d.members[b].getDelay())
 	})
-	return others[:len(voters)/2+1]
+	return matches
 }
 
 // followLeader starts, advances and ends the hold.
@@ -181,7 +217,7 @@ func (d *Detector) followLeader(leader string) {
 		d.hold = hold{}
 		if leader == d.address && d.lastLeaderState.slowCount > 0 {
 			d.hold = hold{
-				predecessor: d.lastLeader, predecessorDelay: d.lastLeaderState.getDelay(),
+				predecessor: d.lastLeader, predecessorState: d.lastLeaderState,
 				remainingCount: holdWindowCount,
 			}
 		}
@@ -191,7 +227,7 @@ func (d *Detector) followLeader(leader string) {
 	}
 	d.hold.remainingCount--
 	d.hold.fastCount++
-	if d.members[d.address].getDelay() > d.hold.predecessorDelay/2 {
+	if !d.members[d.address].isTwiceAsFast(d.hold.predecessorState) {
 		d.hold.fastCount = 0
 	} else if d.hold.fastCount >= proofWindowCount {
 		d.hold = hold{}
@@ -210,6 +246,12 @@ func (d *Detector) DescribeSlowness(address string) string {
 	if slow.slowCount < slowWindowCount {
 		return ""
 	}
+	if slow.isStarved {
+		return fmt.Sprintf(
+			"its host withholds the CPU %.0f%% of the time, over twice as long as those of a majority",
+			100**slow.withheldShare)
+	}
+	majorityDelay := d.members[slow.fasterMajority[len(slow.fasterMajority)-1]].getDelay()
 	return fmt.Sprintf("it stores an entry in %d ms and answers in %d ms, and a majority does both in %d ms",
-		slow.storage.Milliseconds(), slow.roundTrip.Milliseconds(), slow.majorityDelay.Milliseconds())
+		slow.storage.Milliseconds(), slow.roundTrip.Milliseconds(), majorityDelay.Milliseconds())
 }

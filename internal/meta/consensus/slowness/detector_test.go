@@ -18,6 +18,9 @@ type host struct {
 	// linkDelay is added to the round trips from and to the host, and pause only to those to it.
 	linkDelay, pause time.Duration
 	isDown           bool
+	// withheldPercent of the wakeups are late. A host of release 0.5.0 records none.
+	withheldPercent int
+	isOldRelease    bool
 }
 
 // group transfers leadership to the first successor that the leader's detector returns.
@@ -45,6 +48,13 @@ func (g *group) runWindows(count int) {
 			if h.writeTime > 0 {
 				h.RecordWrite(h.writeTime)
 				h.RecordApply(h.applyTime)
+			}
+			for percent := 0; percent < 100 && !h.isOldRelease; percent++ {
+				if percent < h.withheldPercent {
+					h.RecordWakeup(maxPromptDelay + 1)
+				} else {
+					h.RecordWakeup(0)
+				}
 			}
 			for _, peer := range g.hosts {
 				if peer != h && !peer.isDown && !h.isDown {
@@ -176,6 +186,98 @@ func TestLeadershipLeavesASlowZone(t *testing.T) {
 		g.runWindows(1)
 		require.Contains(t, g.hosts[2:], g.leader, name)
 	}
+}
+
+func (g *group) setWithheldPercents(percents ...int) {
+	for index, percent := range percents {
+		g.hosts[index].withheldPercent = percent
+	}
+}
+
+func TestStarvedLeaderHandsOverToAMemberWithCPUTime(t *testing.T) {
+	g := newGroup(5)
+	g.setWithheldPercents(50, 45, 10, 10, 10)
+	for _, h := range g.hosts[2:] {
+		h.linkDelay = 2 * ms
+	}
+	g.runWindows(slowWindowCount + 2)
+	require.Contains(t, g.hosts[2:], g.leader)
+	g.runWindows(2 * holdWindowCount)
+	require.Equal(t, 1, g.handoverCount)
+	require.Contains(t, g.leader.DescribeSlowness(g.hosts[0].address), "withholds the CPU 50% of the time")
+}
+
+func TestSlowDiskMovesLeadershipAmongStarvedMembers(t *testing.T) {
+	g := newGroup(3)
+	g.setWithheldPercents(50, 50, 50)
+	g.runWindows(2)
+	g.leader.writeTime = 200 * ms
+	g.runWindows(slowWindowCount + 1)
+	require.Equal(t, 1, g.handoverCount)
+}
+
+func TestEachNewlyStarvedLeaderHandsOver(t *testing.T) {
+	g := newGroup(3)
+	for faultCount := 1; faultCount < 10; faultCount++ {
+		starved := g.leader
+		starved.withheldPercent = 50
+		g.runWindows(slowWindowCount + 2 + proofWindowCount)
+		require.Equal(t, faultCount, g.handoverCount)
+		starved.withheldPercent = 0
+	}
+}
+
+func TestStarvationThatFollowsLeadershipMovesItOncePerHold(t *testing.T) {
+	g := newGroup(3)
+	for range 3 * holdWindowCount {
+		leader := g.leader
+		leader.withheldPercent = 50
+		g.runWindows(1)
+		leader.withheldPercent = 0
+	}
+	require.Equal(t, 3, g.handoverCount)
+}
+
+func TestStarvedLeaderStaysWithoutABetterMajority(t *testing.T) {
+	for name, prepare := range map[string]func(g *group){
+		"all are starved": func(g *group) { g.setWithheldPercents(60, 25, 25) },
+		"all are starved, and the leader has more work": func(g *group) {
+			g.hosts[0].applyTime, g.hosts[1].applyTime, g.hosts[2].applyTime = 211*ms, 16*ms, 16*ms
+			g.setWithheldPercents(50, 50, 50)
+		},
+		"one other is starved": func(g *group) { g.setWithheldPercents(50, 50, 0) },
+		"the share is small":   func(g *group) { g.setWithheldPercents(15, 0, 0) },
+		"the others do not measure it": func(g *group) {
+			g.hosts[1].isOldRelease, g.hosts[2].isOldRelease = true, true
+			g.runWindows(2)
+			g.setWithheldPercents(50)
+		},
+		"the others have slow disks": func(g *group) {
+			g.hosts[1].writeTime, g.hosts[2].writeTime = 200*ms, 200*ms
+			g.setWithheldPercents(50)
+		},
+		"the others are far away": func(g *group) {
+			g.hosts[1].linkDelay, g.hosts[2].linkDelay = 2*ms, 80*ms
+			g.setWithheldPercents(50)
+		},
+	} {
+		g := newGroup(3)
+		prepare(g)
+		g.runWindows(100)
+		require.Zero(t, g.handoverCount, name)
+	}
+}
+
+func TestLongPausesCountForTheirDuration(t *testing.T) {
+	var s wakeupSeries
+	for _, expected := range []float64{0.25, 0.5, 0.5} {
+		for range 10 {
+			s.addSample(0)
+		}
+		s.addSample(10 * WakeupInterval)
+		require.InDelta(t, expected, *s.endWindow(), 0.05)
+	}
+	require.Nil(t, s.endWindow())
 }
 
 func TestOneSlowWriteOfAnIdleGroupIsNotLasting(t *testing.T) {
