@@ -51,6 +51,9 @@ type Query struct {
 
 	RewindChanges *RewindChangesQuery `cbor:"1400,keyasint,omitempty"`
 
+	// BucketRange narrows ListBuckets. Release 0.5.0 ignores it.
+	BucketRange *BucketRange `cbor:"1560,keyasint,omitempty"`
+
 	// IgnoresClosure answers Resolve for an admin command although the cluster is closed to clients.
 	IgnoresClosure bool `cbor:"56,keyasint,omitempty"`
 }
@@ -134,8 +137,15 @@ type ListRange struct {
 	// After is the key or common prefix after which the page starts. A common prefix that is
 	// not greater than After is skipped with all its keys.
 	After string `cbor:"4,keyasint,omitempty"`
-	// Limit counts entries and common prefixes, up to model.MaxListCount.
+	// Limit counts entries and common prefixes, up to model.MaxListCount. See also MaxPageBytes.
 	Limit int `cbor:"5,keyasint,omitempty"`
+}
+
+// BucketRange selects the first Limit buckets after After whose names have Prefix. They have only Name and CreatedAt.
+type BucketRange struct {
+	Prefix string `cbor:"1,keyasint,omitempty"`
+	After  string `cbor:"2,keyasint,omitempty"`
+	Limit  int    `cbor:"3,keyasint,omitempty"`
 }
 
 // ListObjectsQuery lists the current objects, or all versions and delete markers, newest first.
@@ -211,7 +221,7 @@ type ListUploadsQuery struct {
 	AfterUpload model.UploadID `cbor:"2,keyasint,omitempty"`
 }
 
-// UploadPage answers a ListUploadsQuery.
+// UploadPage answers a ListUploadsQuery. Its uploads have no attributes.
 type UploadPage struct {
 	Uploads        []model.Upload `cbor:"1,keyasint,omitempty"`
 	CommonPrefixes []string       `cbor:"2,keyasint,omitempty"`

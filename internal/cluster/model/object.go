@@ -28,6 +28,10 @@ const (
 	MaxBlobsPerObject = 1 << 16
 	// MaxListCount is the largest number of entries in one page of a listing.
 	MaxListCount = 1000
+	// MaxBucketCount bounds the buckets, which every member holds in memory.
+	MaxBucketCount = 10_000
+	// MaxAccessKeyCount does the same for the access keys.
+	MaxAccessKeyCount = 10_000
 )
 
 // Object is the manifest of one version of a key, or a delete marker. MarshalBinary defines its encoding.

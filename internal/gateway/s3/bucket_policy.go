@@ -43,7 +43,7 @@ func (h *Handler) checkPrincipalsExist(r *request, accessKeyIDs []string) error 
 	if len(accessKeyIDs) == 0 {
 		return nil
 	}
-	result, _, err := h.index.Query(r.Context(), indexquery.Query{ListAccessKeys: true})
+	result, err := h.queryRows(r, indexquery.Query{ListAccessKeys: true})
 	if err != nil {
 		return err
 	}

@@ -52,25 +52,18 @@ func (h *Handler) listBuckets(r *request) error {
 	if err != nil {
 		return err
 	}
-	result, _, err := h.index.Query(r.Context(), indexquery.Query{ListBuckets: true})
-	if err != nil {
-		return err
-	}
 	prefix, lastName := r.query.GetValue("prefix"), r.query.GetValue("continuation-token")
+	var buckets []model.Bucket
+	if requestedRegion := r.query.GetValue("bucket-region"); requestedRegion == "" || requestedRegion == region {
+		if buckets, err = h.queryVisibleBuckets(r, prefix, lastName, limit+1); err != nil {
+			return err
+		}
+	}
 	document := xmldoc.NewBuilder("ListAllMyBucketsResult", 0)
 	document.AddMarkup("<Owner>" + ownerMarkup + "</Owner><Buckets>")
-	isTruncated, requestedRegion := false, r.query.GetValue("bucket-region")
-	for _, bucket := range result.Buckets {
-		isInRange := bucket.Name > lastName && strings.HasPrefix(bucket.Name, prefix) &&
-			(requestedRegion == "" || requestedRegion == region)
-		if !isInRange || !r.isBucketVisible(bucket.Name) {
-			continue
-		}
-		if limit == 0 {
-			isTruncated = true
-			break
-		}
-		limit, lastName = limit-1, bucket.Name
+	isTruncated := len(buckets) > limit
+	for _, bucket := range buckets[:min(limit, len(buckets))] {
+		lastName = bucket.Name
 		document.Open("Bucket")
 		document.AddText("Name", bucket.Name)
 		document.AddTime("CreationDate", bucket.CreatedAt)
@@ -82,6 +75,28 @@ func (h *Handler) listBuckets(r *request) error {
 	}
 	document.AddOptionalText("Prefix", prefix)
 	return r.writeDocument(document)
+}
+
+// queryVisibleBuckets returns, from one view of the index, the first count buckets that ListBuckets shows. Few requests
+// need more than one page, so only those are charged for more.
+func (h *Handler) queryVisibleBuckets(r *request, prefix, after string, count int) ([]model.Bucket, error) {
+	for limit := min(count, model.MaxListCount); ; limit += max(limit, model.MaxBucketCount) {
+		selected := &indexquery.BucketRange{Prefix: prefix, After: after, Limit: limit}
+		result, err := h.queryRows(r, indexquery.Query{ListBuckets: true, BucketRange: selected})
+		if err != nil {
+			return nil, err
+		}
+		var visible []model.Bucket
+		for _, bucket := range result.Buckets {
+			if len(visible) < count && bucket.Name > after && strings.HasPrefix(bucket.Name, prefix) &&
+				r.isBucketVisible(bucket.Name) {
+				visible = append(visible, bucket)
+			}
+		}
+		if len(visible) == count || len(result.Buckets) < limit {
+			return visible, nil
+		}
+	}
 }
 
 // bucketConfiguration is the body of CreateBucket.

@@ -53,9 +53,9 @@ func estimateDeletionCost(body []byte) int64 {
 	return int64(min(keyCount, maxDeleteCount)) * admission.DeletedKeyCost
 }
 
-// queryRows runs a listing of at most rowCount entries.
-func (h *Handler) queryRows(r *request, query indexquery.Query, rowCount int) (indexquery.QueryResult, error) {
-	cost := max(int64(rowCount)*admission.ListedRowCost, admission.RequestCost)
+// queryRows runs a query that may read many rows, and charges the request for them.
+func (h *Handler) queryRows(r *request, query indexquery.Query) (indexquery.QueryResult, error) {
+	cost := max(int64(query.EstimateRowCount())*admission.ListedRowCost, admission.RequestCost)
 	permit, err := admission.AcquireAndCharge(r.Context(), h.listingGate, cost)
 	if err != nil {
 		return indexquery.QueryResult{}, err

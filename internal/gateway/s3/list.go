@@ -98,7 +98,7 @@ func (h *Handler) queryObjects(r *request, query indexquery.ListObjectsQuery) (*
 		return &indexquery.ObjectPage{}, nil
 	}
 	for {
-		result, err := h.queryRows(r, indexquery.Query{ListObjects: &query}, query.Range.Limit)
+		result, err := h.queryRows(r, indexquery.Query{ListObjects: &query})
 		if err == nil {
 			for index, class := range result.Objects.Classes {
 				result.Objects.Objects[index].StorageClass = class
@@ -251,7 +251,7 @@ func (h *Handler) listUploads(r *request) error {
 	}
 	result := indexquery.QueryResult{Uploads: &indexquery.UploadPage{}}
 	if l.Limit > 0 {
-		result, err = h.queryRows(r, indexquery.Query{ListUploads: query}, query.Range.Limit)
+		result, err = h.queryRows(r, indexquery.Query{ListUploads: query})
 		if err != nil {
 			return err
 		}

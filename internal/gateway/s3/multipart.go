@@ -116,7 +116,7 @@ func (p partRange) addMarkers(document *xmldoc.Builder, lastNumber int, isTrunca
 // queryParts reads the request's upload, which may be complete, and a page of its parts.
 func (h *Handler) queryParts(r *request, page partRange) (*indexquery.PartPage, error) {
 	query := &indexquery.ListPartsQuery{Upload: r.getUploadRef(), AfterNumber: page.afterNumber, Limit: page.limit}
-	result, err := h.queryRows(r, indexquery.Query{ListParts: query}, query.Limit)
+	result, err := h.queryRows(r, indexquery.Query{ListParts: query})
 	return result.Parts, err
 }
 

@@ -56,9 +56,7 @@ func (n *node) handleRead(ctx context.Context, request *wire.ReadRequest) (*wire
 	return response, nil
 }
 
-func isListing(query indexquery.Query) bool {
-	return query.ListObjects != nil || query.ListUploads != nil || query.ListParts != nil
-}
+func isListing(query indexquery.Query) bool { return query.EstimateRowCount() > 1 }
 
 // responseBudget counts the blobs and parts of the manifests in one response.
 type responseBudget struct{ blobCount int }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexquery"
 
 	"github.com/dustin/go-humanize"
 )
@@ -32,9 +33,8 @@ const (
 	cacheOverheadDivisor = 3
 	heapLimitInterval    = 100 * time.Millisecond
 
-	// listingShareDivisor is for the pages that are being read and encoded, at up to listingBytes each.
+	// listingShareDivisor is for the pages that are being read and encoded, at up to indexquery.MaxPageBytes each.
 	listingShareDivisor = 16
-	listingBytes        = 4 << 20
 )
 
 // memoryBudget bounds the memory of a metadata node (I9).
@@ -77,7 +77,7 @@ func (b memoryBudget) getArrivalBytes() int64 { return b.baseBytes / arrivalShar
 
 // getListingCount returns how many listings may be read at once.
 func (b memoryBudget) getListingCount() int64 {
-	return b.baseBytes / listingShareDivisor / listingBytes
+	return b.baseBytes / listingShareDivisor / indexquery.MaxPageBytes
 }
 
 // followOffHeapBytes keeps Pebble's share out of the heap limit until ctx ends. The share changes with

@@ -18,6 +18,8 @@ type keyCursor interface {
 	Advance()
 	// SeekKey moves to the first entry whose object key is at least key.
 	SeekKey(key string)
+	// getReadBytes returns the size of all values that were read through the cursor.
+	getReadBytes() int
 }
 
 // tableCursor walks the rows of one table whose object keys are in one bucket and have one prefix.
@@ -28,7 +30,8 @@ type tableCursor struct {
 	// iterator is nil for a cursor without entries.
 	iterator rows.Iterator
 	// key is empty at the end.
-	key string
+	key       string
+	readBytes int
 
 	// spanStart is the row key of the last seek.
 	spanStart, lowerBound []byte
@@ -59,9 +62,15 @@ func (c *tableCursor) close() {
 	}
 }
 
-func (c *tableCursor) IsValid() bool    { return c.key != "" }
-func (c *tableCursor) GetKey() string   { return c.key }
-func (c *tableCursor) getValue() []byte { return c.reader.GetValue(c.iterator) }
+func (c *tableCursor) IsValid() bool     { return c.key != "" }
+func (c *tableCursor) GetKey() string    { return c.key }
+func (c *tableCursor) getReadBytes() int { return c.readBytes }
+
+func (c *tableCursor) getValue() []byte {
+	value := c.reader.GetValue(c.iterator)
+	c.readBytes += len(value)
+	return value
+}
 
 func (c *tableCursor) Advance() {
 	c.spanRowCount++
@@ -123,6 +132,8 @@ func (c *VersionCursor) getHead() *tableCursor {
 	}
 	return &c.current
 }
+
+func (c *VersionCursor) getReadBytes() int { return c.current.readBytes + c.history.readBytes }
 
 // IsValid reports whether the cursor is at a version.
 func (c *VersionCursor) IsValid() bool { return c.getHead().IsValid() }

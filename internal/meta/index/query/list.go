@@ -32,7 +32,7 @@ func walkPage(cursor keyCursor, listRange *indexquery.ListRange, addEntry func()
 		key := cursor.GetKey()
 		commonPrefix := findCommonPrefix(key, listRange)
 		if commonPrefix == "" || commonPrefix > listRange.After {
-			if itemCount == limit {
+			if itemCount == limit || itemCount > 0 && cursor.getReadBytes() >= indexquery.MaxPageBytes {
 				end.isTruncated, end.nextKey, end.nextID = true, lastKey, lastID
 				break
 			}
@@ -181,6 +181,7 @@ func (v *View) listUploads(query *indexquery.ListUploadsQuery) (*indexquery.Uplo
 		if row == nil {
 			return 0
 		}
+		row.Upload.Attributes = model.Attributes{}
 		page.Uploads = append(page.Uploads, row.Upload)
 		return uint64(row.Upload.ID)
 	})

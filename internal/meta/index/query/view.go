@@ -37,12 +37,7 @@ func (v *View) Answer(query *indexquery.Query, result *indexquery.QueryResult) (
 	case query.ListParts != nil:
 		result.Parts, err = v.listParts(query.ListParts)
 	case query.ListBuckets:
-		result.Buckets = slices.DeleteFunc(copySortedValues(v.BucketsByName),
-			func(bucket model.Bucket) bool { return model.IsInternalBucket(bucket.Name) })
-		for i := range result.Buckets {
-			result.Buckets[i].Lifecycle, result.Buckets[i].Documents = nil, nil
-			result.Buckets[i].Notifications = nil
-		}
+		result.Buckets = v.listBuckets(query.BucketRange)
 	case query.BucketUsage:
 		result.BucketUsage, err = v.ListUsage()
 		result.OvertakenUploads = v.listAllOvertakenUploads()

@@ -3,6 +3,8 @@ package rows
 import (
 	"fmt"
 	"maps"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"photostore/internal/cluster/change"
@@ -212,11 +214,24 @@ type ConfigRecords struct {
 	BucketsByName map[string]*model.Bucket
 	BucketsByID   map[model.BucketID]*model.Bucket
 	AccessKeys    map[string]*model.AccessKey
+	// bucketNames caches the result of ListBucketNames.
+	bucketNames atomic.Pointer[[]string]
+}
+
+// ListBucketNames returns the sorted keys of BucketsByName. Neither they nor the records may be modified afterwards.
+func (c *ConfigRecords) ListBucketNames() []string {
+	if c.bucketNames.Load() == nil {
+		c.bucketNames.Store(new(slices.Sorted(maps.Keys(c.BucketsByName))))
+	}
+	return *c.bucketNames.Load()
 }
 
 // Clone returns a copy whose maps may be modified.
 func (c *ConfigRecords) Clone() *ConfigRecords {
-	return &ConfigRecords{maps.Clone(c.BucketsByName), maps.Clone(c.BucketsByID), maps.Clone(c.AccessKeys)}
+	return &ConfigRecords{
+		BucketsByName: maps.Clone(c.BucketsByName), BucketsByID: maps.Clone(c.BucketsByID),
+		AccessKeys: maps.Clone(c.AccessKeys),
+	}
 }
 
 // AddBucket adds or replaces bucket.
