@@ -33,6 +33,9 @@ const (
 	maxUploadUtilization = 0.75
 	// exhaustedUtilization is the share at which stalled clients are evicted if they cannot be spooled.
 	exhaustedUtilization = 0.9
+	// manifestShareDivisor gives the additional memory for large manifests. They last as long as their slow clients,
+	// whose blobs stay near pressureUtilization.
+	manifestShareDivisor = 4
 )
 
 // Memory bounds the blobs that transfers hold (invariant I9).
@@ -47,6 +50,7 @@ type Memory struct {
 	// uploadGate bounds the part of gate that uploads and copies hold, so that stalled writes leave room for reads.
 	uploadGate *admission.Gate
 	spool      *spool.File
+	manifests  manifestTable
 	// checkTransfer may be nil.
 	checkTransfer func(ctx context.Context, size int64) error
 }
@@ -63,6 +67,10 @@ func NewMemory(capacity int64, spoolFile *spool.File, recordRefusals func(queueN
 	return &Memory{
 		spool: spoolFile, gate: newGate("bytes in transfer", capacity),
 		uploadGate: newGate("bytes of uploads", int64(maxUploadUtilization*float64(capacity))),
+		manifests: manifestTable{
+			gate:      newGate("bytes of manifests", capacity/manifestShareDivisor),
+			manifests: map[model.BlobID]*sharedManifest{},
+		},
 	}
 }
 

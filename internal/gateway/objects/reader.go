@@ -29,6 +29,8 @@ type Reader struct {
 	isCopySource bool
 
 	object *model.Object
+	// manifest is nil unless object has its blobs.
+	manifest *sharedManifest
 	// readOffset is the offset in object at which current ends, and endOffset that at which the range does.
 	readOffset, endOffset int64
 	// nextIndex is the first blob for which no fetch has started. The range covers unrequestedSize
@@ -98,7 +100,10 @@ func (s *Store) openReader(
 	}
 	reader.memory.blobSize = largestSize
 	reader.limit, reader.blobSize = reader.memory.memory, largestSize
-	if reader.advanceBlob(); reader.err != nil {
+	if reader.err = reader.shareManifest(ctx); reader.err == nil {
+		reader.advanceBlob()
+	}
+	if reader.err != nil {
 		reader.Close()
 		return nil, reader.err
 	}
@@ -147,6 +152,9 @@ func (r *Reader) switchToNewBlobs() bool {
 	}
 	r.discardFetches()
 	largestSize, err := r.locateRange(current)
+	ctx, cancel := context.WithTimeout(admission.WithTransferInProgress(r.ctx), resumeTimeout)
+	defer cancel()
+	_ = r.shareManifest(ctx) // The response has begun, so it continues with its own copy if it gets no memory.
 	// The new blobs ignore the parts of a multipart object, so they can be larger. A download then reserves again,
 	// and a copy keeps what it has, because its destination uses that too.
 	if largestSize > r.blobSize && !r.isCopySource {
@@ -305,6 +313,7 @@ func (r *Reader) Close() error {
 	r.discardFetches()
 	r.current.Release()
 	r.memory.releaseMemory()
+	r.releaseManifest()
 	r.current, r.unread, r.unrequestedSize = dataclient.Extent{}, nil, 0
 	return nil
 }

@@ -144,6 +144,7 @@ func (h *Handler) getObject(r *request) error {
 	if reader == nil {
 		return nil
 	}
+	r.object = reader.GetObject()
 	h.sendObjectBytes(r, reader)
 	return nil
 }
