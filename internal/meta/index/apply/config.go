@@ -11,8 +11,6 @@ import (
 
 // Buckets and access keys are held in memory, so their number and size are bounded.
 const (
-	maxBucketCount    = 10_000
-	maxAccessKeyCount = 10_000
 	maxNameSize       = 255
 	MaxDocumentSize   = 64 << 10
 	MaxLifecycleRules = 1000
@@ -70,7 +68,8 @@ func (t *Transaction) createBucket(bucket model.Bucket) error {
 		return err
 	}
 	if t.exceedsBucketLimit(&bucket) {
-		return model.Errorf(model.CodeTooManyBuckets, "the cluster has %d buckets, which is the limit", maxBucketCount)
+		return model.Errorf(model.CodeTooManyBuckets, "the cluster has %d buckets, which is the limit",
+			model.MaxBucketCount)
 	}
 	if t.Format < model.Format6 {
 		bucket.Lock, bucket.Quota, bucket.Inventories = model.BucketLock{}, model.Footprint{}, nil
@@ -90,8 +89,8 @@ func (t *Transaction) createBucket(bucket model.Bucket) error {
 // a restore needs, and does not count those of salvage, which has a fixed number for each other bucket.
 func (t *Transaction) exceedsBucketLimit(created *model.Bucket) bool {
 	bucketCount := len(t.BucketsByName)
-	if bucketCount < maxBucketCount || t.Format < model.Format4 {
-		return bucketCount >= maxBucketCount
+	if bucketCount < model.MaxBucketCount || t.Format < model.Format4 {
+		return bucketCount >= model.MaxBucketCount
 	}
 	if created.IsCreatedByRecovery() {
 		return false
@@ -101,7 +100,7 @@ func (t *Transaction) exceedsBucketLimit(created *model.Bucket) bool {
 			bucketCount--
 		}
 	}
-	return bucketCount >= maxBucketCount
+	return bucketCount >= model.MaxBucketCount
 }
 
 func (t *Transaction) validateBucket(bucket *model.Bucket) error {
@@ -124,17 +123,23 @@ func (t *Transaction) validateBucket(bucket *model.Bucket) error {
 	if err := t.checkLifecycleSize(bucket); err != nil {
 		return err
 	}
-	return t.checkTotalDocumentSize(bucket)
+	return cmp.Or(t.checkBucketMemory(bucket), t.checkTotalDocumentSize(bucket))
 }
 
-// checkTotalDocumentSize bounds the settings of all buckets, which every member holds in memory.
-func (t *Transaction) checkTotalDocumentSize(bucket *model.Bucket) error {
-	previous, hasGrown := t.BucketsByID[bucket.ID], false
+// hasGrownDocument ignores the documents of up to maxSmallDocumentSize. previous may be nil.
+func hasGrownDocument(bucket, previous *model.Bucket) bool {
 	for kind, document := range bucket.Documents {
-		hasGrown = hasGrown ||
-			(len(document) > maxSmallDocumentSize && (previous == nil || len(document) > len(previous.Documents[kind])))
+		if len(document) > maxSmallDocumentSize && (previous == nil || len(document) > len(previous.Documents[kind])) {
+			return true
+		}
 	}
-	if t.Format < model.Format4 || !hasGrown {
+	return false
+}
+
+// checkTotalDocumentSize is the bound of model.Format4, which ignores the parsed rules. See checkBucketMemory.
+func (t *Transaction) checkTotalDocumentSize(bucket *model.Bucket) error {
+	previous := t.BucketsByID[bucket.ID]
+	if t.Format < model.Format4 || !hasGrownDocument(bucket, previous) {
 		return nil
 	}
 	totalSize := bucket.SumDocumentSizes()
@@ -300,9 +305,9 @@ func (t *Transaction) createAccessKey(key model.AccessKey) error {
 	if t.AccessKeys[key.ID] != nil {
 		return model.Errorf(model.CodeInvalidArgument, "access key %q already exists", key.ID)
 	}
-	if len(t.AccessKeys) >= maxAccessKeyCount {
+	if len(t.AccessKeys) >= model.MaxAccessKeyCount {
 		return model.Errorf(model.CodeInvalidRequest,
-			"the cluster has %d access keys, which is the limit", maxAccessKeyCount)
+			"the cluster has %d access keys, which is the limit", model.MaxAccessKeyCount)
 	}
 	if err := takeReserveForRecord(t, nil, &key); err != nil {
 		return err
