@@ -81,25 +81,29 @@ func TestLargeLifecycleDocumentsAreStoredButNotListed(t *testing.T) {
 	require.Less(t, len(codec.Marshal(results)), 2*query.MaxDocumentBytesPerRead)
 }
 
+func (f *fixture) putManyBlobs(target indexcmd.ObjectKey, blobCount int) {
+	put := &indexcmd.PutObject{Bucket: target.Bucket, Object: model.Object{Key: target.Key}}
+	create := &indexcmd.CreateUpload{Bucket: target.Bucket, Upload: model.Upload{Key: target.Key, IsInternal: true}}
+	put.Upload = f.requireCommit(indexcmd.Command{CreateUpload: create}).Upload
+	f.commitMany(blobCount, func(int) indexcmd.Command {
+		blob := f.drawBlob()
+		put.Object.Blobs = append(put.Object.Blobs, blob)
+		put.Object.Size += int64(blob.Size)
+		upload := indexcmd.UploadRef{Target: target, ID: put.Upload}
+		return indexcmd.Command{
+			StageBlob: &indexcmd.StageBlob{Upload: upload, Blob: blob, Placement: f.buildPlacement()},
+		}
+	})
+	f.requireCommit(indexcmd.Command{PutObject: put})
+}
+
 func TestBatchStopsWhenLargeManifestsHaveSpentItsBudget(t *testing.T) {
 	t.Parallel()
 	const blobCount = apply.MaxWorkPerBatch / 16
 	for format, expectedCount := range map[model.Format]int{model.Format1: 100, model.Format2: 17} {
 		f := newFixtureWithFormat(t, 1, format)
 		target := indexcmd.ObjectKey{Bucket: f.createBucket(model.Bucket{Name: "photos"}), Key: "video"}
-		put := &indexcmd.PutObject{Bucket: target.Bucket, Object: model.Object{Key: target.Key}}
-		create := &indexcmd.CreateUpload{Bucket: target.Bucket, Upload: model.Upload{Key: target.Key, IsInternal: true}}
-		put.Upload = f.requireCommit(indexcmd.Command{CreateUpload: create}).Upload
-		f.commitMany(blobCount, func(int) indexcmd.Command {
-			blob := f.drawBlob()
-			put.Object.Blobs = append(put.Object.Blobs, blob)
-			put.Object.Size += int64(blob.Size)
-			upload := indexcmd.UploadRef{Target: target, ID: put.Upload}
-			return indexcmd.Command{
-				StageBlob: &indexcmd.StageBlob{Upload: upload, Blob: blob, Placement: f.buildPlacement()},
-			}
-		})
-		f.requireCommit(indexcmd.Command{PutObject: put})
+		f.putManyBlobs(target, blobCount)
 
 		update := indexcmd.Command{UpdateObject: &indexcmd.UpdateObject{Target: target, SetTags: true}}
 		for position, result := range f.applyBatch(f.buildBatch(slices.Repeat([]indexcmd.Command{update}, 100)...)).
@@ -111,5 +115,32 @@ func TestBatchStopsWhenLargeManifestsHaveSpentItsBudget(t *testing.T) {
 			}
 		}
 		f.requireCommit(update)
+	}
+}
+
+func TestDeletionsBelowLargeObjectsShareOneBatch(t *testing.T) {
+	t.Parallel()
+	const blobCount, versionCount = apply.MaxWorkPerBatch / 16, 200
+	for format, isBatchFull := range map[model.Format]bool{model.Format5: true, model.Format6: false} {
+		f := newFixtureWithFormat(t, 1, format)
+		bucket := f.createBucket(model.Bucket{Name: "photos", Versioning: model.VersioningEnabled})
+		var deletes []indexcmd.Command
+		for index := range versionCount {
+			key := []string{"a", "b"}[index%2]
+			deletes = append(deletes, buildDelete(bucket, key, f.requireCommit(f.buildPut(bucket, key)).Version))
+		}
+		f.putManyBlobs(indexcmd.ObjectKey{Bucket: bucket, Key: "a"}, blobCount)
+		f.putManyBlobs(indexcmd.ObjectKey{Bucket: bucket, Key: "b"}, blobCount)
+
+		require.NoError(t, f.readView(func(v *view) {
+			decodedWork, targets := 0, listTargets(&apply.DecodedBatch{Batch: indexcmd.Batch{Commands: deletes}})
+			for _, row := range v.readTargets(targets) {
+				decodedWork += apply.MeasureVersion(row)
+			}
+			require.Less(t, decodedWork, 2*apply.MaxWorkPerBatch+getWorkerSlotCount()*blobCount)
+		}))
+		results := f.applyBatch(f.buildBatch(deletes...)).Results
+		require.Equal(t, isBatchFull, results[versionCount-1].Error != nil)
+		require.NoError(t, indextest.Audit(f))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,7 +17,13 @@ import (
 // maxPrefetchedTargetCount bounds the reads for which an execution may have to wait, unless one batch has more.
 const maxPrefetchedTargetCount = 1024
 
-// replacedRows has the row of rows.TableCurrent, or nil, for each target of a batch.
+// ordinaryTargetWork is the work of a target that leaves apply.MaxWorkPerBatch to the large manifests of a prefetch.
+const ordinaryTargetWork = 16
+
+// skippedRow stands for a row that a prefetch has left to the execution. Nothing modifies it.
+var skippedRow = new(rows.Version)
+
+// replacedRows has the result of readTargets for the targets of a batch.
 type replacedRows struct {
 	currentRows []*rows.Version
 	// They are from a view at viewIndex, of the database that tracker belongs to.
@@ -93,7 +100,8 @@ func joinTargets(batches []*sharedBatch) (targets []commandTarget) {
 }
 
 // readTargets returns the row of rows.TableCurrent, or nil, for each target. It also reads each older
-// version that is selected, which leaves its block in the cache.
+// version that is selected, which leaves its block in the cache. Once it has decoded more large manifests than one
+// batch may use, the remaining targets get skippedRow, since their commands will mostly be refused.
 func (v *view) readTargets(targets []commandTarget) []*rows.Version {
 	currentRows := make([]*rows.Version, len(targets))
 	var mutex sync.Mutex
@@ -113,19 +121,27 @@ func (v *view) readTargets(targets []commandTarget) []*rows.Version {
 		misses = append(misses, chunkMisses...)
 		v.RecordError(reader.close())
 	})
+	var work atomic.Int64
 	v.readInParallel(newWorkerSlots(), len(misses), func(reader *view, missIndex int) {
 		i := misses[missIndex]
+		if work.Load() > int64(apply.MaxWorkPerBatch+ordinaryTargetWork*len(targets)) {
+			currentRows[i] = skippedRow
+			return
+		}
 		key, version := targets[i].key, targets[i].version
 		currentRows[i] = reader.readCachedCurrent(key)
+		work.Add(int64(apply.MeasureVersion(currentRows[i])))
 		if bucket := v.BucketsByID[key.Bucket]; bucket != nil && version != model.LatestVersion {
-			reader.FindVersion(bucket, key.Key, currentRows[i], version)
+			if selected := reader.FindVersion(bucket, key.Key, currentRows[i], version); selected != currentRows[i] {
+				work.Add(int64(apply.MeasureVersion(selected)))
+			}
 		}
 	})
 	return currentRows
 }
 
 // readReplacedRows returns the row of rows.TableCurrent, or nil, for each key that the batches change. It takes a
-// prefetched row unless the key may have been written since.
+// prefetched row unless the key may have been written since. It omits the keys that were skipped.
 func (v *view) readReplacedRows(batches []*sharedBatch, tracker *tableTracker) map[indexcmd.ObjectKey]*rows.Version {
 	targetCount := 0
 	for _, batch := range batches {
@@ -155,6 +171,7 @@ func (v *view) readReplacedRows(batches []*sharedBatch, tracker *tableTracker) m
 	for i, row := range v.readTargets(unread) {
 		storedRows[unread[i].key] = row
 	}
+	maps.DeleteFunc(storedRows, func(_ indexcmd.ObjectKey, row *rows.Version) bool { return row == skippedRow })
 	return storedRows
 }
 

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
 )
@@ -26,11 +27,30 @@ func (t *Transaction) isBatchFull() bool {
 	return t.Format >= model.Format2 && t.batch.work > MaxWorkPerBatch
 }
 
-// chargeVersion accounts for reading and perhaps rewriting row, which may be nil.
-func (t *Transaction) chargeVersion(row *rows.Version) {
-	if row != nil {
-		t.batch.work += len(row.Blobs) + len(row.Parts)
+// MeasureVersion returns the work of reading and perhaps rewriting row, which may be nil.
+func MeasureVersion(row *rows.Version) int {
+	if row == nil {
+		return 0
 	}
+	return len(row.Blobs) + len(row.Parts)
+}
+
+func (t *Transaction) chargeVersion(row *rows.Version) { t.batch.work += MeasureVersion(row) }
+
+// loadCurrentRow returns the row of target in rows.TableCurrent, or nil, and charges it. The deletion of another
+// version only looks at that row. So from model.Format6 on, the deletions of a batch pay for one decoding of it.
+func (t *Transaction) loadCurrentRow(target indexcmd.ObjectKey) *rows.Version {
+	current, command := t.readCurrentRow(target), t.batch.command
+	if current == nil {
+		return nil
+	}
+	isDeletion := command != nil &&
+		(command.DeleteObject != nil || command.Maintenance != nil && command.Maintenance.ExpireVersion != nil)
+	if t.Format < model.Format6 || !isDeletion || current.ChargedIndex != t.batch.index {
+		t.chargeVersion(current)
+	}
+	t.CurrentRows[target], current.ChargedIndex = current, t.batch.index
+	return current
 }
 
 func (t *Transaction) chargeBucket(bucket *model.Bucket) {

@@ -73,8 +73,7 @@ func (t *Transaction) openKey(target indexcmd.ObjectKey, knownIndex model.LogInd
 	if err := t.checkBucketUnchanged(bucket.Name, knownIndex); err != nil {
 		return keyState{}, err
 	}
-	current := t.readCurrentRow(target)
-	t.chargeVersion(current)
+	current := t.loadCurrentRow(target)
 	// The commands of a batch do not conflict with each other, but each has its own known index.
 	writtenIndex, isReplaced := t.batch.replacedIndexes[target]
 	switch {

@@ -128,7 +128,7 @@ func (t *Transaction) replaceCurrentRow(key keyState, row *rows.Version) {
 	}
 	if row != nil {
 		t.adjustUsage(rowKey, &row.Object, 1)
-		row.IsCurrent = true
+		row.IsCurrent, row.ChargedIndex = true, 0
 		t.setVersionRow(rowKey, row)
 	} else if key.current != nil {
 		t.recordHiddenDate(key)

@@ -17,6 +17,8 @@ type Version struct {
 	// the current version's tags or ACL renews it, and so does the removal that makes a version the newest.
 	WrittenIndex model.LogIndex
 	IsCurrent    bool
+	// ChargedIndex is not stored. It is the log index of the last batch that has paid for decoding this copy.
+	ChargedIndex model.LogIndex
 }
 
 // Encode returns the value of the row.
