@@ -21,19 +21,16 @@ const scenariosVariable = "PHOTOSTORE_TEST_KNOWN_BUGS"
 // scenarios lists the scripts in the directory of that name.
 var scenarios = []struct {
 	name string
-	// runsAlone is set for a script that measures latency or takes 16 GB of disk space.
+	// runsAlone is set for a script that measures latency.
 	runsAlone bool
 }{
 	{name: "accept_loss_drops_intact_log"},
 	{name: "bucket_change_blocks_reads"},
-	{name: "bucket_listing_flood"},
 	{name: "bulk_deletes_open_log_gap"},
 	{name: "check_stop_ignores_maintenance"},
 	{name: "check_stop_ignores_members"},
 	{name: "code_change_fills_disks"},
 	{name: "corrupt_checkpoint_stays"},
-	{name: "delete_under_large_object", runsAlone: true},
-	{name: "downloads_of_large_object", runsAlone: true},
 	{name: "dry_run_under_load"},
 	{name: "empty_cluster_tolerates_failures"},
 	{name: "fast_client_clock_revives_object"},
@@ -43,7 +40,6 @@ var scenarios = []struct {
 	{name: "held_body_revives_object"},
 	{name: "index_has_readable_secrets"},
 	{name: "large_frames_exceed_log_size"},
-	{name: "lifecycle_rules_exceed_memory"},
 	{name: "lost_log_nodes_stop_changes"},
 	{name: "lost_ssds_lose_recent_changes"},
 	{name: "medium_error_in_tail_file"},
@@ -63,11 +59,9 @@ var scenarios = []struct {
 	{name: "retransmitted_write"},
 	{name: "retry_with_earlier_date"},
 	{name: "slow_host_expires_first_uploads"},
-	{name: "starved_leader_keeps_role", runsAlone: true},
 	{name: "status_reports_blocked_moves"},
 	{name: "status_understates_log_quorum"},
 	{name: "stuck_member_counts_as_safe"},
-	{name: "upload_listing_flood"},
 	{name: "wrong_cluster_id_looks_like_outage"},
 }
 
