@@ -27,8 +27,8 @@ last record together with a power loss before the marker's writeback, which is a
 ## No superblock
 
 The first design had two slots for the ID, the promise and the size. Each needed two flushes to survive damage to the newer slot,
-and a header with two sets of long host names did not fit a fixed slot. With the whole state in each record, a seal, a release and an
-overwrite are all the same operation. The price is that a start scans the file, which is at most 256 MiB, on a log node only.
+and a header with two sets of long host names did not fit a fixed slot. With the whole state in each record, a seal and a release
+are the same operation. The price is that a start scans the file, which is at most 256 MiB, on a log node only.
 
 ## Space
 
@@ -36,6 +36,7 @@ overwrite are all the same operation. The price is that a start scans the file, 
 written with zeros. Doing that for 16 MiB on each of 930 local nodes would write 15 GB, so the file starts at 128 KiB and grows ahead of its
 use, 1 MiB at a time. A ring with a head and a tail cannot grow while it is wrapped. A next-fit allocator over pages can, and behaves as a ring
 because records die in order. A former log node replaces its file by a small one, which keeps the promise.
+A full file first overwrote its oldest frames. [The leader now waits for room](log-backpressure.md), and a log node allocates 4 MiB ahead.
 
 Records are aligned to 4 KiB, although most frames are smaller, because a torn write would otherwise damage its predecessor. A segment
 is therefore due by the share of the ring in use, and not by the bytes of its entries.
@@ -59,7 +60,7 @@ A node whose SSD had failed stayed up without a tail, and a few such nodes [stop
 |---|---|
 | Treat a failed file like a dead node after the repair delay | Ten minutes of outage. With one shared SSD, no node is left for the next set |
 | A new file with a new ID on the data disk | The log must leave the set without a write quorum, and a cold start before that needs `member confirm` |
-| **Continue under the same ID on the data disk** | Chosen. The promise and the newest header are in memory, and a full file already drops its frames and keeps those. The set does not change, and the leader stores a segment at once |
+| **Continue under the same ID on the data disk** | Chosen. The promise and the newest header are in memory, and a full file then dropped its frames and kept those. The set does not change, and the leader stores a segment at once |
 | Copy the frames too | A dying SSD can hang on a read, and they are needed only until that segment. Not built |
 
 A write that hangs may complete later. Each operation publishes its state before it reads the flag that the move sets, so it is either refused or part of the new file.

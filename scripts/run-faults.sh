@@ -43,7 +43,7 @@ run_test() {
 all_tests=(TestHistoryUnder{Disasters,Faults,LogDirectoryFaults,LogDirectoryBacklog,SharedLogDirectoryFaults}
 	TestHistoryUnder{ZoneFaults,Confirmation,Coding}
 	TestLibrary{UnderFaults,Rewinds,LastResort} Test{Recovery,UnrecordedOperations}UnderFaults TestPartialFaults
-	TestStatusUnderOverwrittenLogDirectoryTails)
+	TestHistoryUnderFullLogDirectoryTails)
 # Each test gets about five cores.
 max_running_count=$((($(nproc) + 4) / 5)) pids=() exit_status=0
 for seed in $(seq "$first_seed" "$last_seed"); do

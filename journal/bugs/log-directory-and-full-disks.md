@@ -22,8 +22,8 @@ as blockers. In the same setting, the deletes then succeeded.
 
 ## Frozen hard disks let a tail file overwrite its frames
 
-That is true, and stays. A segment must not use the upload log, because it has to outlive the SSDs that hold its frames. The alternative to overwriting is to refuse every change, including
-the deletes that a full cluster needs. The members still have the entries, the status reports the gap, and the next segment closes it. `TestStatusUnderOverwrittenLogDirectoryTails` checks that.
+That was true until [the leader began to slow the commits](../log-backpressure.md). A segment must not use the upload log, because it has to outlive the SSDs that hold its frames. The alternative to overwriting seemed to be to refuse every change, including
+the deletes that a full cluster needs. The members still had the entries, the status reported the gap, and the next segment closed it.
 
 ## Two checks that found nothing
 

@@ -46,8 +46,8 @@ func TestHistoryUnderLogDirectoryBacklog(t *testing.T) {
 	r.finishRun()
 }
 
-// A tail file that fills while no disk takes a segment overwrites its oldest frames, so that deletes continue.
-func TestStatusUnderOverwrittenLogDirectoryTails(t *testing.T) {
+// The tail files fill while no disk takes a segment. The metadata disks are lost at that moment.
+func TestHistoryUnderFullLogDirectoryTails(t *testing.T) {
 	if !*namespacesFlag || !*powerLossFlag {
 		t.Skip("scripts/run-faults.sh runs this test as root")
 	}
@@ -56,13 +56,17 @@ func TestStatusUnderOverwrittenLogDirectoryTails(t *testing.T) {
 	r.prepareDisaster()
 	thaw := r.buildBacklog()
 	r.cluster.WaitForStatus(func(status *statusapi.Status) error {
-		if status.IsRecoverable || !status.HasRecoveryGap {
-			return errors.New("the status shows no gap")
+		require.False(t, status.HasRecoveryGap)
+		if !status.IsLogFull {
+			return errors.New("the recovery log has room")
 		}
 		return nil
 	})
+	r.cluster.Kill(r.cluster.ListNames(harness.RoleMeta)...)
 	thaw()
-	r.cluster.WaitUntilRecoverable()
+	r.wipeMembers()
+	r.restoreGroup(groupLoss{})
+	r.startAndWaitUntilSafe()
 	r.finishRun()
 }
 

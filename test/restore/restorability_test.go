@@ -1,20 +1,14 @@
 package restore
 
 import (
-	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
 // These tests ask the reader of a restore whether the recovery log has every acknowledged entry. They ask after each
@@ -116,48 +110,4 @@ func TestIndexIsRestorableAfterANewMemberHasLed(t *testing.T) {
 	c.WaitUntilSettled()
 	c.WaitUntilRecoverable()
 	require.NoError(t, c.checkRestorability(acknowledgedIndex))
-}
-
-// With one of three data nodes down, the other two store frames, but no partition takes a segment.
-func TestKnownBugLargeBatchesOverwriteFramesWithoutASegment(t *testing.T) {
-	const (
-		minLogBytes, maxKeyBytes, maxKeyCount = 16 << 20, 1024, 1000
-		// refusalTimeout ends the load if the cluster holds it back, as it should.
-		refusalTimeout = 30 * time.Second
-	)
-	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, LogBytes: minLogBytes})
-	c.Kill("data-3")
-	batch := &types.Delete{Quiet: new(true)}
-	for range maxKeyCount {
-		var key string // Random text keeps the frames large if they are compressed.
-		for len(key) < maxKeyBytes {
-			key += rand.Text()
-		}
-		batch.Objects = append(batch.Objects, types.ObjectIdentifier{Key: new(key[:maxKeyBytes])})
-	}
-	deleteBatch := func(ctx context.Context) error {
-		output, err := c.photos.Client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &c.photos.Name, Delete: batch})
-		if err == nil && len(output.Errors) > 0 {
-			err = errors.New(*output.Errors[0].Code)
-		}
-		return err
-	}
-	for sentBytes := 0; sentBytes <= minLogBytes; sentBytes += maxKeyBytes * maxKeyCount {
-		if retryUntilTimeout(t.Context(), refusalTimeout, deleteBatch) != nil {
-			break
-		}
-	}
-	acknowledgedIndex := c.readStoredIndex()
-	c.WipeMetadata()
-	c.Start("data-3")
-	expectGap(t, c.checkRestorability(acknowledgedIndex))
-}
-
-// expectGap is knownbug.ExpectFailure for a violation that must be a gap in the recovery log.
-func expectGap(t *testing.T, violation error) {
-	t.Helper()
-	if violation != nil {
-		require.ErrorContains(t, violation, "the recovery log has a gap")
-	}
-	knownbug.ExpectFailure(t, violation)
 }

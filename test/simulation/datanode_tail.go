@@ -21,13 +21,15 @@ const (
 	tailMaintenanceInterval = time.Second
 	// frameWriteBytes is the page that a small frame takes.
 	frameWriteBytes = 4 << 10
+	spareTailBytes  = 64 << 10
 )
 
 // openTail opens the production tail file beside the blobs, so that every fault of the disk affects both.
 func (d *dataProcess) openTail(files vfs.FS) {
 	options := logtail.Options{
 		FS: files, Directory: dataDirectory, Disk: d.registration.Disk, MaxSizeBytes: d.maxTailBytes,
-		Logger: d.newLogger(d.host.name), DrawID: func() uint64 { return d.random.Uint64() | 1 },
+		SpareBytes: spareTailBytes, Logger: d.newLogger(d.host.name),
+		DrawID: func() uint64 { return d.random.Uint64() | 1 },
 	}
 	if d.hasLogDirectories {
 		options = d.selectTailDirectory(options)
@@ -121,6 +123,9 @@ func (d *dataProcess) serveLogRequest(untyped any) (any, error) {
 		state, err := d.tail.Append(request)
 		if err == nil && state.PromisedEpoch <= header.Epoch {
 			d.oracle.observeAppend(header, state)
+			if d.tail.GetStatus().NeedsGrowth {
+				d.runAfter(0, func() { d.tail.Maintain() })
+			}
 		} else if err == nil {
 			d.countPath(pathFrameRefused)
 		}

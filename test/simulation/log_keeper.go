@@ -66,7 +66,8 @@ func (k *logKeeper) runStep() error {
 	if !isUsable || (isDue && chain.Complete.ID == chain.Linked.ID && !chain.HasGarbage && k.drawChance(0.3)) {
 		return k.addCheckpoint()
 	}
-	if isDue || chain.Complete.ID != chain.Linked.ID || uint64(logNodes.ChangedAt) > chain.Newest.Last.Index {
+	if isDue || chain.Complete.ID != chain.Linked.ID || uint64(logNodes.ChangedAt) > chain.Newest.Last.Index ||
+		k.member.commits.GetTailUsage().NeedsSegmentAfter(chain.Newest.Last.Index) {
 		return k.addSegment()
 	}
 	if !chain.HasGarbage {
@@ -178,7 +179,8 @@ func (k *logKeeper) readEntries(start, end model.EntryID) ([]model.LogEntry, err
 	if !k.lacksEntries {
 		k.missingSince, k.lacksEntries = k.now, true
 	}
-	if k.now > k.missingSince+gapTimeout || k.member.index.GetRecoveryChain().Linked.ID == 0 {
+	if logchain.IsEntryLost(err, k.member.index.GetMap()) ||
+		k.now > k.missingSince+gapTimeout || k.member.index.GetRecoveryChain().Linked.ID == 0 {
 		k.countPath(pathLogRestarted)
 		err = errors.Join(err, k.restartLog())
 	}

@@ -155,6 +155,9 @@ func (o *oracle) observeTail(d *dataProcess) {
 	if disk.tail != 0 && disk.tail != id && !disk.isRolledBack {
 		reportViolation("P1: %s has lost its tail file in a crash", d.host.name)
 	}
+	if dropped := d.tail.GetStatus().DroppedIndex; dropped != 0 && !d.hasLogDirectories {
+		reportViolation("I8: %s has dropped the frames through entry %d, which no segment covers", d.host.name, dropped)
+	}
 	state, err := d.tail.Seal(&wire.SealTailRequest{})
 	if synced := o.syncedPositions[id]; err == nil && !disk.wasRolledBack && synced != (recoverylog.Position{}) &&
 		(state.Newest == nil || state.Newest.GetPosition().Compare(synced) < 0) {
@@ -176,8 +179,8 @@ func (o *oracle) observeAppend(header *recoverylog.FrameHeader, state *wire.Tail
 		return
 	}
 	o.syncedPositions[state.Tail] = header.GetPosition()
-	if state.UncoveredShare >= 1 {
-		o.countPath(pathTailOverwritten)
+	if state.Space.UsedBytes >= state.Space.SizeBytes*3/4 {
+		o.countPath(pathTailFull)
 	}
 	position := slices.IndexFunc(o.frames, func(frame *frameCopies) bool { return frame.header.Compare(header) == 0 })
 	if position < 0 {

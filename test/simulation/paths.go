@@ -73,7 +73,7 @@ const (
 	pathFrameRefused
 	pathLogGap
 	pathLogRestarted
-	pathTailOverwritten
+	pathTailFull
 	pathTailReleased
 	pathStoredWithoutReplacedNodes
 	pathLogConfirmed
@@ -158,7 +158,7 @@ var pathDescriptions = [pathCount]struct{ name, logMessage string }{
 	pathFrameRefused:               {name: "frame refused for its epoch"},
 	pathLogGap:                     {"frame that skips entries", "the recovery log has a gap"},
 	pathLogRestarted:               {name: "recovery log restarted from a new checkpoint"},
-	pathTailOverwritten:            {name: "tail file overwritten"},
+	pathTailFull:                   {name: "tail file without room for clients"},
 	pathTailReleased:               {name: "frames of a former log node released"},
 	pathStoredWithoutReplacedNodes: {name: "entries stored on the next log nodes for a lost quorum"},
 	pathLogConfirmed:               {name: "lost log nodes given up by the operator"},

@@ -5,6 +5,12 @@ import "photostore/internal/cluster/model"
 // BlobBucket is the bucket name in the disk label of each blob of a segment or checkpoint. No such bucket exists.
 const BlobBucket = model.InternalBucketPrefix + "recovery-log"
 
+// The keys in those labels. A full disk has a larger reserve for segments, on which deletes depend.
+const (
+	SegmentBlobKey    = "log"
+	CheckpointBlobKey = "checkpoint"
+)
+
 // BlobList names the sealed blobs whose contents, in order, form one stream of bytes.
 type BlobList struct {
 	Blobs []model.BlobRef `cbor:"1,keyasint,omitempty"`

@@ -41,6 +41,8 @@ type Status struct {
 	HasRecoveryGap bool `json:"recovery_gap"`
 	// LacksLogCopies means that log nodes have lost copies of entries that no segment holds yet.
 	LacksLogCopies bool `json:"recovery_log_lacks_copies"`
+	// IsLogFull means that changes wait until the data nodes have stored the next segment of the recovery log.
+	IsLogFull bool `json:"recovery_log_full"`
 
 	// IsLeaderNew means that gateways may not have found the leader yet.
 	IsLeaderNew bool `json:"leader_is_new"`

@@ -28,6 +28,8 @@ type AppendFrameRequest struct {
 	Key *model.DataKey `cbor:"520,keyasint,omitempty"`
 	// MaxQueueTime, unless zero, makes the node answer CodeOverloaded if the frame would wait longer for the disk.
 	MaxQueueTime time.Duration `cbor:"760,keyasint,omitempty"`
+	// CoveredIndex ends a segment that a stored frame names, so no restore reads a frame that ends at or before it.
+	CoveredIndex uint64 `cbor:"1760,keyasint,omitempty"`
 }
 
 // SealTailRequest addresses whichever file the node has.
@@ -63,12 +65,14 @@ type TailState struct {
 	// was none, and in the answer to an accepted MethodAppendFrame.
 	Newest *recoverylog.FrameHeader `cbor:"3,keyasint,omitempty"`
 	// UncoveredShare is the share of the file's greatest size that the frames after the newest segment take. It is 1
-	// if such a frame was overwritten, and otherwise less.
+	// if the file has given up such a frame, and otherwise less.
 	UncoveredShare float64 `cbor:"520,keyasint,omitempty"`
 	// HasBusyDisk, in the answer to MethodAppendFrame, means that the file shares a hard disk with many reads.
 	HasBusyDisk bool `cbor:"760,keyasint,omitempty"`
 	// Inventory answers SealTailRequest.InventoryAfter. A program that precedes model.Format6 omits it.
 	Inventory *TailInventory `cbor:"1740,keyasint,omitempty"`
+	// Space is nil in the answer of a release that overwrites its frames.
+	Space *TailSpace `cbor:"1760,keyasint,omitempty"`
 }
 
 // ReadTailRequest selects the frames that end after AfterIndex.

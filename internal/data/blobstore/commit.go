@@ -68,7 +68,7 @@ func (s *Store) checkWrite(request *writeRequest) error {
 		return s.failure
 	case s.catalog.PartitionCount == 0:
 		return model.Errorf(model.CodeUnavailable, "the data directory has not joined a cluster")
-	case s.space.full:
+	case s.space.full && !s.hasReserveFor(&request.blob):
 		return s.newFullError()
 	case found && existing.GetRef() != ref:
 		return model.Errorf(model.CodeInvalidArgument, "blob %s is already stored with other content", ref.ID)

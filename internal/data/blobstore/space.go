@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/data/diskqueue"
 )
 
@@ -17,6 +18,10 @@ const (
 	// than maxHeadroomBytes if that is smaller. Deletions and compaction use that space.
 	headroomDivisor  = 20
 	maxHeadroomBytes = 2 << 30
+	// Segments of the recovery log may use 1/segmentReserveDivisor of the headroom. Its checkpoints stop earlier, so
+	// that one which does not fit leaves room for the segments.
+	segmentReserveDivisor    = 2
+	checkpointReserveDivisor = 4
 	// A full disk takes writes again once 1/resumeDivisor of its capacity, or maxResumeBytes, is
 	// available, so that its state does not change with every write.
 	resumeDivisor  = 50
@@ -60,7 +65,7 @@ type Usage struct {
 	RecordBytes int64
 	// CapacityBytes and AvailableBytes exclude the headroom for compaction.
 	CapacityBytes, AvailableBytes int64
-	// Full is set while PutAsync reports CodeDiskFull.
+	// Full is set while PutAsync reports CodeDiskFull for the blobs of objects.
 	Full bool
 	// Failure is set once the disk has failed. The store then only serves reads.
 	Failure error
@@ -97,7 +102,22 @@ func (s *Store) computeAvailableBytes() int64 {
 	if s.space.isOutOfInodes {
 		return 0
 	}
-	return max(0, min(s.space.freeBytes, s.computeCapacityBytes()-s.catalog.AllocatedBytes)-s.catalog.Logged.Bytes)
+	return max(0, s.computeBalanceBytes())
+}
+
+// computeBalanceBytes is negative while the store uses a part of the headroom.
+func (s *Store) computeBalanceBytes() int64 {
+	return min(s.space.freeBytes, s.computeCapacityBytes()-s.catalog.AllocatedBytes) - s.catalog.Logged.Bytes
+}
+
+// hasReserveFor reports whether a full disk takes blob. Deletes continue only while the recovery log gets segments,
+// which a checkpoint releases in turn. The caller holds mutex.
+func (s *Store) hasReserveFor(blob *Blob) bool {
+	reserveBytes := s.space.headroomBytes / segmentReserveDivisor
+	if blob.Key != recoverylog.SegmentBlobKey {
+		reserveBytes = s.space.headroomBytes / checkpointReserveDivisor
+	}
+	return blob.Bucket == recoverylog.BlobBucket && !s.space.isOutOfInodes && s.computeBalanceBytes() > -reserveBytes
 }
 
 // reportDeletedBytes calls Options.OnErasureDue if recordBytes of further deletions make an erasure due.

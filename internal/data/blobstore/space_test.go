@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/data/segment"
 )
 
@@ -119,6 +120,32 @@ func TestFullDiskServesReadsAndDeletesAndRecovers(t *testing.T) {
 		runUntilDone(t, store.reclaimStep)
 		require.NoError(t, store.CheckDisk())
 		requireStored(t, store, append(blobs[deletedCount:], putBlobs(t, store, generator, 1, 100)...)...)
+	})
+}
+
+func TestFullDiskKeepsAReserveForTheRecoveryLog(t *testing.T) {
+	t.Parallel()
+	runOnEachFileSystem(t, func(t *testing.T, options Options) {
+		const headroomBytes, blobBytes = 4 << 20, 100_000
+		options.CapacityBytes = 1 << 20
+		store, generator := openStore(t, options), newBlobGenerator(3)
+		fillStore(t, store, generator)
+		store.mutex.Lock()
+		store.space.headroomBytes = headroomBytes
+		store.mutex.Unlock()
+		fillReserve := func(key string) (excessBytes int64) {
+			for {
+				blob := generator.generateBlob(blobBytes)
+				blob.Bucket, blob.Key = recoverylog.BlobBucket, key
+				if err := putBlob(store, blob); err != nil {
+					requireCode(t, model.CodeDiskFull, err)
+					return store.GetUsage().FileBytes - options.CapacityBytes
+				}
+				requireStored(t, store, blob)
+			}
+		}
+		require.InDelta(t, headroomBytes/4, fillReserve(recoverylog.CheckpointBlobKey), 2*blobBytes)
+		require.InDelta(t, headroomBytes/2, fillReserve(recoverylog.SegmentBlobKey), 2*blobBytes)
 	})
 }
 

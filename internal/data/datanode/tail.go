@@ -32,6 +32,8 @@ const (
 	// disk, which is well within the headroom that the blobs leave.
 	logShareDivisor  = 4
 	diskShareDivisor = 64
+	// spareTailBytes lets the leader have 1.5 MiB of entries in flight, which are about 10,000 uploads.
+	spareTailBytes = 4 << 20
 	// tailErasureInterval is long, so that new frames overwrite most dropped ones first.
 	tailErasureInterval = time.Minute
 	// tailRetryInterval follows a failure to open the file, which may have read all of it.
@@ -72,6 +74,8 @@ type tailServer struct {
 	diskOptions logtail.Options
 	// evacuationRequests wakes evacuateFile.
 	evacuationRequests chan struct{}
+	// growthRequests wakes growFile, because commits wait for the pages that it allocates.
+	growthRequests chan struct{}
 	// hasNewFrame is set by each accepted frame, and cleared by saveWitness.
 	hasNewFrame atomic.Bool
 	// release is wire.HeartbeatReply.TailRelease of the last reply.
@@ -104,12 +108,15 @@ func (n *node) openTail(config *Config) (closeTail func() error, err error) {
 	n.openLogDirectory(config)
 	options := logtail.Options{
 		FS: config.FS, Directory: config.Directory, Disk: disk, Logger: n.logger, DrawID: model.DrawID,
-		MaxSizeBytes: config.Log.getTailBytes(), Queue: n.queue,
+		MaxSizeBytes: config.Log.getTailBytes(), SpareBytes: spareTailBytes, Queue: n.queue,
 	}
 	if usage, err := config.FS.GetDiskUsage(config.Directory); err == nil {
 		options.MaxSizeBytes = min(options.MaxSizeBytes, int64(usage.TotalBytes/diskShareDivisor))
 	}
-	n.tail = &tailServer{node: n, diskOptions: options, evacuationRequests: make(chan struct{}, 1)}
+	n.tail = &tailServer{
+		node: n, diskOptions: options,
+		evacuationRequests: make(chan struct{}, 1), growthRequests: make(chan struct{}, 1),
+	}
 	file, err := n.openTailFile(config.Log, options)
 	if err != nil {
 		return nil, errors.Join(err, n.logDirectory.Close())
@@ -224,6 +231,9 @@ func (s *tailServer) appendFrame(file *tailFile, request *wire.AppendFrameReques
 	state, err := file.Append(request)
 	if err == nil && state.PromisedEpoch == request.Frame.Header.Epoch {
 		s.hasNewFrame.Store(true)
+		if file.GetStatus().NeedsGrowth {
+			wait.Notify(s.growthRequests)
+		}
 		state.HasBusyDisk = !file.isInLogDirectory && s.node.queue.IsSeekBound()
 	}
 	return state, err
@@ -259,6 +269,9 @@ func (s *tailServer) run(ctx context.Context) {
 // maintainFile sizes the file, and erases the frames that are no longer needed.
 func (s *tailServer) maintainFile(ctx context.Context, file *tailFile) {
 	errorLog, erasedAt := rate.Sometimes{Interval: errorLogInterval}, time.Now()
+	var growth sync.WaitGroup
+	defer growth.Wait()
+	growth.Go(func() { s.growFile(ctx, file) })
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		if !file.isInLogDirectory && s.node.store.GetUsage().Failure != nil {
 			return tailRetryInterval
@@ -280,6 +293,16 @@ func (s *tailServer) maintainFile(ctx context.Context, file *tailFile) {
 			return tailRetryInterval
 		}
 		return sampleInterval
+	})
+}
+
+// growFile runs beside the other maintenance, because an erasure can take half a minute.
+func (s *tailServer) growFile(ctx context.Context, file *tailFile) {
+	wait.RunSteps(ctx, s.growthRequests, func() time.Duration {
+		for ctx.Err() == nil && file.GetStatus().NeedsGrowth && file.Maintain() {
+			continue
+		}
+		return tailRetryInterval
 	})
 }
 

@@ -5,6 +5,9 @@
 // so an append is one write and one flush, and changes no metadata of the file system. A record is written only to
 // pages that the previous one does not need, and so a power loss leaves one of the two in force.
 //
+// Only a segment frees the pages of a frame. The file reports its room, and the leader keeps the commits within it. For
+// a frame that does not fit nevertheless, the file exceeds its limit, or refuses it if the disk is full.
+//
 // A node that has forgotten anything must not answer under its former recoverylog.TailID. The sequence numbers show
 // a missing record, except the last, which could equally be a torn write. After each flush its number therefore goes
 // to a second file. That write is not synced: it proves the flush if it survives, and costs no I/O until writeback.

@@ -21,7 +21,7 @@ var errEvacuated = model.Errorf(model.CodeUnavailable, "the tail file is moving 
 // file, which may hang, and which answers no later Append or Seal. The caller may repeat it after an error.
 //
 // The new file has the ID, the promise and the newest header of every answer so far, so the node stays the same log
-// node. It lacks the frames, like a full file that has overwritten them. If the ID is unknown, it gets a new one.
+// node. It lacks the frames. If the ID is unknown, it gets a new one.
 func (t *Tail) Evacuate(options Options) (*Tail, error) {
 	// An operation publishes its state before it reads the flag, so it is either refused or part of the new file.
 	t.isEvacuated.Store(true)

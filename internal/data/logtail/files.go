@@ -197,6 +197,11 @@ func (t *Tail) createFile(previous state) error {
 	}
 	created.pages.claimExtent(pages)
 	data = append(data, make([]byte, len(created.pages.states)*pageSize-len(data))...)
+	return t.installFile(created, data)
+}
+
+// installFile atomically replaces the file by data, which created describes.
+func (t *Tail) installFile(created content, data []byte) error {
 	err := t.options.Queue.RunOperation(diskqueue.Commit, diskqueue.Other, int64(len(data)), func() error {
 		return replaceFile(t.options, FileName, func(path string) error {
 			return fsync.WriteFile(t.options.FS, path, data)

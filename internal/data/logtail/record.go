@@ -41,7 +41,8 @@ type state struct {
 	PromisedEpoch recoverylog.Epoch `cbor:"7,keyasint,omitempty"`
 	// Newest is not stored if it is the header of the record's frame.
 	Newest *recoverylog.FrameHeader `cbor:"8,keyasint,omitempty"`
-	// Overwritten is the last frame that was dropped for space. It is zero once a segment covers it.
+	// Overwritten is the last frame that an evacuation gave up, or that an earlier release dropped for
+	// space. It is zero once a segment covers it.
 	Overwritten recoverylog.Position `cbor:"9,keyasint,omitzero"`
 }
 

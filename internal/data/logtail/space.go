@@ -5,6 +5,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/wire"
 )
 
 const (
@@ -12,8 +13,10 @@ const (
 	initialPageCount = 32
 	// stepPageCount bounds one write of zeros, for which an append may have to wait.
 	stepPageCount = 256
-	// The file grows ahead of need while less than 1/spareDivisor of it is free. A full one drops as much.
-	spareDivisor = 4
+	// reservedRecordCount records without a frame fit behind each frame.
+	reservedRecordCount = 4
+	// maxCopiedPageCount bounds the live records that an append may have to wait for while the file shrinks.
+	maxCopiedPageCount = 4096
 )
 
 // writeRecord makes the state that edit leaves durable, together with frame, which may be nil.
@@ -24,12 +27,15 @@ func (t *Tail) writeRecord(frame *recoverylog.Frame, edit func(next *state)) (er
 		next.State.Sequence++
 		edit(&next.State)
 		data := next.encode()
-		// The record that overwriteOldestFrames writes needs free pages too.
-		neededCount := countPages(len(data)) + t.countStatePages(next.State)
+		neededCount := countPages(len(data))
+		if frame != nil {
+			// A seal, and the record that drops the covered frames, must fit in a file that cannot grow.
+			neededCount += reservedRecordCount * t.countStatePages(next.State)
+		}
 		if first, isFound := t.pages.findRoom(neededCount); isFound {
 			return t.storeRecord(&next, data, first)
 		}
-		if err := t.makeRoom(neededCount); err != nil {
+		if err := t.growFile(neededCount); err != nil {
 			return err
 		}
 	}
@@ -65,29 +71,42 @@ func (t *Tail) storeRecord(next *record, data []byte, first int) error {
 	return nil
 }
 
+func (t *Tail) getLimitPageCount() int { return int(t.options.MaxSizeBytes / pageSize) }
+
+// getMaxPageCount returns the size within which the leader keeps the frames.
 func (t *Tail) getMaxPageCount() int {
 	if t.isDiskFull {
-		return len(t.pages.states)
+		return min(len(t.pages.states), t.getLimitPageCount())
 	}
-	return max(int(t.options.MaxSizeBytes/pageSize), len(t.pages.states))
+	return t.getLimitPageCount()
 }
 
-// makeRoom takes one step towards a free run of neededCount pages.
-func (t *Tail) makeRoom(neededCount int) error {
-	// With three times the need, one side of any single record has room.
-	minCount, pageCount := 3*max(neededCount, t.countStatePages(t.state)), len(t.pages.states)
-	if maxCount := max(int(t.options.MaxSizeBytes/pageSize), minCount); pageCount < maxCount {
-		err := t.growFile(maxCount)
-		if model.CodeOf(err) != model.CodeDiskFull || pageCount < minCount {
-			return err
-		}
-	}
-	return t.overwriteOldestFrames()
+// getTargetPageCount returns the size at which the leader admits commits without a wait, as far as the limit allows.
+func (t *Tail) getTargetPageCount() int {
+	return min(t.livePageCount*3/2+int(t.options.SpareBytes/pageSize), t.getLimitPageCount())
 }
 
-func (t *Tail) growFile(maxCount int) error {
+func (t *Tail) needsGrowth() bool {
+	return len(t.pages.states) < t.getTargetPageCount() && t.hasLiveFrames()
+}
+
+func (t *Tail) describeSpace() *wire.TailSpace {
+	return &wire.TailSpace{
+		SizeBytes: int64(min(len(t.pages.states), t.getLimitPageCount())) * pageSize,
+		UsedBytes: int64(t.livePageCount) * pageSize, IsDiskFull: t.isDiskFull,
+	}
+}
+
+// growFile takes one step. It exceeds the limit only by a record of neededCount pages for which there is no room,
+// because a refusal would also stop the entries that lead to the next segment.
+func (t *Tail) growFile(neededCount int) error {
 	pageCount := len(t.pages.states)
-	added := extent{pageCount, min(max(pageCount, initialPageCount), stepPageCount, maxCount-pageCount)}
+	added := extent{pageCount, min(max(pageCount, initialPageCount), stepPageCount)}
+	if limit := t.getLimitPageCount(); pageCount < limit {
+		added.count = min(added.count, limit-pageCount)
+	} else {
+		added.count = min(added.count, neededCount)
+	}
 	err := t.writePages(make([]byte, added.count*pageSize), added)
 	if t.isDiskFull = model.CodeOf(err) == model.CodeDiskFull; err == nil {
 		t.pages.states = append(t.pages.states, make([]pageState, added.count)...)
@@ -95,31 +114,38 @@ func (t *Tail) growFile(maxCount int) error {
 	return err
 }
 
-// overwriteOldestFrames frees a part of a full file, because deletes must continue on full disks.
-func (t *Tail) overwriteOldestFrames() error {
-	next := record{State: t.state}
-	next.State.Sequence++
-	freedCount := 0
-	for _, ref := range t.live {
-		if next.State.FirstLive = ref.sequence + 1; ref.position.Compare(next.State.Overwritten) > 0 {
-			next.State.Overwritten = ref.position
-		}
-		if freedCount += ref.extent.count; freedCount >= len(t.pages.states)/spareDivisor {
-			break
-		}
+// freeCoveredFrames reports whether it has dropped frames through coveredIndex, which is that of
+// wire.AppendFrameRequest. A full file needs this step, because a frame frees pages only after it is written.
+func (t *Tail) freeCoveredFrames(coveredIndex uint64) bool {
+	isCovered := func(position recoverylog.Position) bool { return position.Index <= coveredIndex }
+	first := slices.IndexFunc(t.live, func(ref recordRef) bool { return ref.hasFrame })
+	return first >= 0 && isCovered(t.live[first].position) &&
+		t.writeRecord(nil, func(next *state) { t.dropFrames(next, isCovered) }) == nil
+}
+
+// shrinkFile replaces a file that exceeds its limit by one with the same live records.
+func (t *Tail) shrinkFile() error {
+	shrunk := content{
+		state: t.state, live: slices.Clone(t.live),
+		pages: pageMap{states: make([]pageState, t.getTargetPageCount())},
 	}
-	data := next.encode()
-	first, isFound := t.pages.findRoom(countPages(len(data)))
-	if !isFound {
-		return model.Errorf(model.CodeDiskFull, "the tail file in %s has no free page", t.options.Directory)
+	data := make([]byte, len(shrunk.pages.states)*pageSize)
+	for index, ref := range t.live {
+		pages := extent{shrunk.pages.head, ref.extent.count}
+		if _, err := t.files.reader.ReadAt(data[pages.getOffset():][:pages.count*pageSize],
+			ref.extent.getOffset()); err != nil {
+			return t.describeError(err)
+		}
+		shrunk.live[index].extent = pages
+		shrunk.pages.claimExtent(pages)
 	}
-	return t.storeRecord(&next, data, first)
+	return t.installFile(shrunk, data)
 }
 
 // Maintain takes one step of keeping the file's size ahead of its need. It reports whether another is due.
 func (t *Tail) Maintain() (isDue bool) {
 	defer t.lock()()
-	pageCount, maxCount := len(t.pages.states), int(t.options.MaxSizeBytes/pageSize)
+	pageCount, limit := len(t.pages.states), t.getLimitPageCount()
 	switch {
 	case t.state.Tail == 0:
 		t.failure = t.openFile()
@@ -128,9 +154,15 @@ func (t *Tail) Maintain() (isDue bool) {
 		if err := t.createFile(t.state); model.CodeOf(err) != model.CodeDiskFull || t.state.Tail == 0 {
 			t.failure = err
 		}
-	case t.hasLiveFrames() && pageCount-t.livePageCount < pageCount/spareDivisor && pageCount < maxCount:
-		return t.growFile(maxCount) == nil
+	case t.needsGrowth():
+		return t.growFile(0) == nil
+	case pageCount > max(limit, initialPageCount) && t.livePageCount <= min(limit/2, maxCopiedPageCount):
+		if err := t.shrinkFile(); model.CodeOf(err) != model.CodeDiskFull || t.state.Tail == 0 {
+			t.failure = err
+		}
+		t.isDiskFull = false
 	default:
+		t.isDiskFull = t.lacksSpace
 		if err := t.files.checkPath(t.options); err != nil {
 			t.failure = t.describeError(err)
 		}

@@ -29,8 +29,10 @@ type Options struct {
 	// Directory exists, and is locked by the caller.
 	Directory string
 	Disk      model.DiskID
-	// MaxSizeBytes bounds the growth of the file, unless a single frame needs more.
+	// MaxSizeBytes is the limit within which the leader keeps the frames. A file that exceeds it shrinks again.
 	MaxSizeBytes int64
+	// SpareBytes are allocated ahead of the frames, within that limit.
+	SpareBytes int64
 	// MinSequence is that of DataDirectory, for a file in a log directory.
 	MinSequence uint64
 	// Queue is nil unless the file is on the data disk.
@@ -78,7 +80,9 @@ type Status struct {
 	BusyTime time.Duration
 	// LacksSpace means that the last record did not fit in the file or on its disk.
 	LacksSpace bool
-	// DroppedIndex, unless zero, ends the last frame that was overwritten or evacuated before a segment covered it.
+	// NeedsGrowth means that Maintain would allocate pages.
+	NeedsGrowth bool
+	// DroppedIndex, unless zero, ends the last frame that was evacuated before a segment covered it.
 	DroppedIndex uint64
 }
 
@@ -113,6 +117,7 @@ func (t *Tail) lock() (unlock func()) {
 			PromisedEpoch: t.state.PromisedEpoch, LacksSpace: t.lacksSpace, DroppedIndex: t.state.Overwritten.Index,
 		}}
 		status.HasFrames = status.hasLiveFrames || slices.Contains(t.pages.states, pageStale)
+		status.NeedsGrowth = !t.isDiskFull && t.needsGrowth()
 		if t.state.Newest != nil {
 			status.Lineage = new(t.state.Newest.Lineage)
 		}
@@ -150,13 +155,17 @@ func (t *Tail) Append(request *wire.AppendFrameRequest) (_ *wire.TailState, err 
 	if header.Epoch < t.state.PromisedEpoch {
 		return t.describeState(), nil
 	}
-	err = t.writeRecord(&request.Frame, func(next *state) {
+	addFrame := func(next *state) {
 		next.Cluster, next.PromisedEpoch = header.Cluster, header.Epoch
 		if next.Newest == nil || header.Compare(next.Newest) >= 0 {
 			next.Newest = header
 		}
 		t.dropCoveredFrames(next, header.GetPosition())
-	})
+	}
+	err = t.writeRecord(&request.Frame, addFrame)
+	if model.CodeOf(err) == model.CodeDiskFull && t.freeCoveredFrames(request.CoveredIndex) {
+		err = t.writeRecord(&request.Frame, addFrame)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -227,9 +236,10 @@ func (t *Tail) Seal(request *wire.SealTailRequest) (_ *wire.TailState, err error
 func (t *Tail) describeState() *wire.TailState {
 	described := &wire.TailState{
 		Tail: t.state.Tail, PromisedEpoch: t.state.PromisedEpoch, Newest: t.state.Newest, UncoveredShare: 1,
+		Space: t.describeSpace(),
 	}
 	if t.state.Overwritten == (recoverylog.Position{}) {
-		described.UncoveredShare = float64(t.livePageCount) / float64(t.getMaxPageCount()+1)
+		described.UncoveredShare = float64(t.livePageCount) / float64(max(t.getMaxPageCount(), t.livePageCount)+1)
 	}
 	return described
 }

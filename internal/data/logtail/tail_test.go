@@ -199,44 +199,6 @@ func TestReleasedFileShrinksAndKeepsItsPromise(t *testing.T) {
 	require.Equal(t, recoverylog.Position{Epoch: 2, Index: 9}, f.seal(0).Newest.GetPosition())
 }
 
-func TestFullDiskOverwritesTheOldestFrames(t *testing.T) {
-	f := newFixture(t, MaxSizeBytes)
-	initial := f.GetStatus()
-	f.injectError = func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileWriteAt && operation.Offset >= initial.SizeBytes {
-			return syscall.ENOSPC
-		}
-		return nil
-	}
-	for index := uint64(1); index <= 100; index++ {
-		f.appendFrame(1, index, 0, int(index*300))
-		f.Maintain()
-	}
-	_, err := f.tryAppend(buildFrame(1, 101, 0, int(initial.SizeBytes)))
-	require.Equal(t, model.CodeDiskFull, model.CodeOf(err))
-
-	f.reopen()
-	require.Equal(t, initial.ID, f.GetStatus().ID)
-	require.Equal(t, []uint64{100}, f.listIndexes(99))
-	require.GreaterOrEqual(t, f.appendFrame(1, 101, 50, 100).UncoveredShare, 1.0)
-	require.Less(t, f.appendFrame(1, 102, 100, 100).UncoveredShare, 1.0)
-}
-
-func TestFileGrowsOnlyForUncoveredFramesAndUpToItsLimit(t *testing.T) {
-	const maxSizeBytes, frameCount = 8 * initialPageCount * pageSize, 8 * initialPageCount
-	f := newFixture(t, maxSizeBytes)
-	for index := uint64(1); index <= frameCount; index++ {
-		f.appendFrame(1, index, index-1, pageSize)
-		f.Maintain()
-	}
-	require.EqualValues(t, initialPageCount*pageSize, f.GetStatus().SizeBytes)
-	for index := uint64(1); index <= frameCount; index++ {
-		f.appendFrame(1, frameCount+index, frameCount, pageSize)
-		f.Maintain()
-	}
-	require.EqualValues(t, maxSizeBytes, f.GetStatus().SizeBytes)
-}
-
 func TestFileIsCreatedOnceTheDiskHasRoom(t *testing.T) {
 	f := newFixture(t, MaxSizeBytes)
 	require.NoError(t, f.files.Remove(testPath))
@@ -405,7 +367,7 @@ func TestPowerLossKeepsWhatWasAcknowledged(t *testing.T) {
 				require.GreaterOrEqual(t, after.Newest.GetPosition().Compare(newest), 0, "seed %d", seed)
 			}
 			for _, expected := range acknowledged {
-				isUnneeded := expected <= max(segmentEnd, f.state.Overwritten.Index)
+				isUnneeded := expected <= segmentEnd
 				require.True(t, isUnneeded || slices.Contains(indexes, expected), "seed %d, index %d", seed, expected)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/ring"
 )
 
@@ -153,6 +154,18 @@ func TestRefusesAWriteAfterOneRefreshWhenTheDisksAreFull(t *testing.T) {
 	_, err := cluster.newClient(0).WriteBlob(t.Context(), testLabel, buffer.Wrap([]byte("hello")))
 	assert.ErrorContains(t, err, "1 have a full disk")
 	assert.EqualValues(t, 1, cluster.refreshCount.Load())
+}
+
+func TestSendsABlobOfTheRecoveryLogToFullDisks(t *testing.T) {
+	cluster := startFakeCluster(t, testReplicaCount)
+	cluster.applyChange(t, ring.Change{
+		Health: []ring.HealthChange{{Node: 1, Incarnation: 1, Health: ring.Health{IsFull: true}}},
+	})
+	cluster.cached.Store(cluster.current.Load())
+	label := Label{Bucket: recoverylog.BlobBucket, Key: recoverylog.SegmentBlobKey}
+	stored, err := cluster.newClient(0).WriteBlob(t.Context(), label, buffer.Wrap([]byte("hello")))
+	require.NoError(t, err)
+	assert.Len(t, stored.Placement.Acks, testReplicaCount)
 }
 
 // Each new client has to find the frozen nodes by itself, which can take it four attempts.

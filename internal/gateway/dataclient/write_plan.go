@@ -159,6 +159,9 @@ func (p *WritePlan) planReplacement(now time.Duration, placementMap *ring.Map, g
 	}
 	if !p.needsMap {
 		partition, _ := p.selector.choosePartition(now, placementMap, p.failedNodes)
+		if partition == nil && p.isForRecoveryLog {
+			partition = p.chooseFullPartition(placementMap)
+		}
 		if partition != nil {
 			return WriteStep{Calls: p.addAttempt(now, placementMap, partition, generation)}
 		}
@@ -172,6 +175,15 @@ func (p *WritePlan) planReplacement(now time.Duration, placementMap *ring.Map, g
 	}
 	p.needsMap, p.hasRefreshed = false, true
 	return WriteStep{NeedsMap: true}
+}
+
+// chooseFullPartition returns a partition whose owners may take a blob into their reserve for the recovery log, or nil.
+func (p *WritePlan) chooseFullPartition(placementMap *ring.Map) *ring.Partition {
+	candidates := placementMap.ListFullPartitions(p.failedNodes)
+	if len(candidates) == 0 {
+		return nil
+	}
+	return candidates[p.selector.random.DrawIndex(len(candidates))]
 }
 
 // chooseHedge returns the partition for an attempt beside the active ones, or nil.

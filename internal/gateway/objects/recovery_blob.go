@@ -15,7 +15,11 @@ func (s *Store) WriteRecoveryBlob(
 	ctx context.Context, command indexcmd.AddRecoveryBlob, content []byte,
 ) (indexcmd.AddRecoveryBlob, error) {
 	upload := transfer{store: s, requester: metaclient.NoRequester}
-	if err := upload.sealer.start(ctx, s, recoverylog.BlobBucket, "log"); err != nil {
+	key := recoverylog.SegmentBlobKey
+	if command.Checkpoint != 0 {
+		key = recoverylog.CheckpointBlobKey
+	}
+	if err := upload.sealer.start(ctx, s, recoverylog.BlobBucket, key); err != nil {
 		return command, err
 	}
 	blob := upload.sealer.sealContent(content, nil)

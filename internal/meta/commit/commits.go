@@ -27,10 +27,35 @@ func (c *Core) Commit(request *wire.CommitRequest, respond func(*wire.CommitResp
 	if err == nil && !request.IsInternal && !request.AcceptsPending {
 		err = c.CheckWriteQuorum()
 	}
-	var batch []byte
-	if err == nil {
-		batch, err = c.config.StampBatch(status.Term, request.Batch, request.ClientTime)
+	sizeBytes := int64(len(request.Batch))
+	releaseAndRespond := func(response *wire.CommitResponse, err error) {
+		respond(response, err)
+		c.releaseRoom(sizeBytes)
 	}
+	switch {
+	case err != nil:
+		respond(nil, err)
+	case isExempt(request):
+		c.proposeBatch(status.Term, request, respond)
+	case c.admission.tryAdmit(sizeBytes):
+		c.proposeBatch(status.Term, request, releaseAndRespond)
+	default:
+		c.waitForRoom(sizeBytes, func(err error) {
+			if err != nil {
+				respond(nil, err)
+			} else if c.config.Member.GetStatus().Term != status.Term {
+				releaseAndRespond(nil, errNotLeader)
+			} else if err = c.CheckWriteQuorum(); err != nil {
+				releaseAndRespond(nil, err)
+			} else {
+				c.proposeBatch(status.Term, request, releaseAndRespond)
+			}
+		})
+	}
+}
+
+func (c *Core) proposeBatch(term uint64, request *wire.CommitRequest, respond func(*wire.CommitResponse, error)) {
+	batch, err := c.config.StampBatch(term, request.Batch, request.ClientTime)
 	if err != nil {
 		respond(nil, err)
 		return
@@ -50,7 +75,7 @@ func (c *Core) Commit(request *wire.CommitRequest, respond func(*wire.CommitResp
 		response.LeaderTime = clock.Read(c.config.ReadClock())
 		respond(response, nil)
 	}
-	member.ProposeInOrder(func(term uint64, logGrewAt time.Time) []byte {
+	c.config.Member.ProposeInOrder(func(term uint64, logGrewAt time.Time) []byte {
 		c.arrivals.BeginTerm(term, logGrewAt)
 		batch, clock = c.arrivals.AdmitBatch(term, c.config.ReadClock(), batch, request.Timing)
 		batch, response.SupersededPositions = c.arrivals.RefuseSuperseded(batch, request.Timing)

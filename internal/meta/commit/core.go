@@ -67,6 +67,8 @@ type Config struct {
 	ReadClock func() time.Time
 	// ScheduleTick, unless nil, causes a further call of Tick after delay. It does not block.
 	ScheduleTick func(delay time.Duration)
+	// RequestSegment, unless nil, is called when Core.GetTailUsage reaches wire.FillingShare. It does not block.
+	RequestSegment func()
 	// RecordCommit, unless nil, gets the times of a batch until it was applied, and from then until it was stored.
 	RecordCommit func(applyTime, storeTime time.Duration)
 	Random       *rand.Rand
@@ -87,7 +89,8 @@ type Core struct {
 	// storedHeader is that of the last frame that this process has stored, or nil.
 	storedHeader atomic.Pointer[recoverylog.FrameHeader]
 	// arrivals is used only inside Member.ProposeInOrder.
-	arrivals arrivals.Table
+	arrivals  arrivals.Table
+	admission admission
 
 	mutex sync.Mutex
 	// deferred runs after the mutex is released.
@@ -151,6 +154,7 @@ func (c *Core) update(change func()) {
 		}
 		c.advanceWitnesses()
 		c.publishSummary()
+		c.advanceAdmission()
 		c.releaseWaiters()
 	})
 }

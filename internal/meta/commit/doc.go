@@ -11,6 +11,8 @@
 //   - A read waits for the last entry in its view that can change its answer (reads.go).
 //   - A witness names only a stored entry, so each request's witness also tells its receiver what is stored.
 //
+// A log node keeps each frame until a segment covers it, so a commit also waits for room in its file (admission.go).
+//
 // # Confirmation
 //
 // A member cannot tell from its disk whether it was rolled back. It answers only from a term that is confirmed, which

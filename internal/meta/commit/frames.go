@@ -41,10 +41,16 @@ type frameWriter struct {
 	uploadSeenAt time.Time
 	// acknowledged holds the end of the newest frame that each node has synced for this writer.
 	acknowledged map[recoverylog.TailID]uint64
+	// namedEnd is the last index of the segment that the last stored frame names, or zero.
+	namedEnd uint64
+	reports  map[recoverylog.TailID]tailReport
 }
 
 func newFrameWriter(epoch recoverylog.Epoch, stored model.EntryID) *frameWriter {
-	return &frameWriter{epoch: epoch, stored: stored, cursor: stored, acknowledged: map[recoverylog.TailID]uint64{}}
+	return &frameWriter{
+		epoch: epoch, stored: stored, cursor: stored, acknowledged: map[recoverylog.TailID]uint64{},
+		reports: map[recoverylog.TailID]tailReport{},
+	}
 }
 
 // listRemainingSets returns the set that gets the frame which follows index, and then the later ones.
@@ -96,7 +102,7 @@ func (l *leadership) startFrame() {
 	}
 	frame.Header.Stored = l.progress.Stored
 	header := frame.Header
-	network := w.limitQueueTimes(c.startCall, l.sender)
+	network := w.limitQueueTimes(w.exchangeSpace(c.startCall), l.sender)
 	sendFrame := newFrameSender(network, frame, key, func() { l.handleRefusal(w) })
 	l.sender.startDelivery(&delivery{
 		nodes: header.Nodes, hasBusyDisks: w.hasBusyDisks,
@@ -123,6 +129,7 @@ func (l *leadership) completeFrame(w *frameWriter, header *recoverylog.FrameHead
 	case isStored && w.cursor == w.stored:
 		w.needsFrame = w.stored != header.Last && logNodes.ListChangesFrom(lastIndex)[0].Index == lastIndex
 		w.stored, w.cursor, l.progress.Epoch, l.progress.Stored = header.Last, header.Last, w.epoch, header.Last
+		w.namedEnd = header.NewestSegment.Last.Index
 		l.core.storedHeader.Store(header)
 		l.core.adoptStored(header.Last)
 	case len(sets) > 1 && sets[1].Index <= lastIndex:
@@ -193,6 +200,7 @@ func (l *leadership) probeLogNodes(logNodes *indexcmd.LogNodes) {
 				err = errOtherTail
 			} else if err == nil {
 				l.highestEpoch = max(l.highestEpoch, state.PromisedEpoch)
+				w.recordReport(state.Newest, state)
 			}
 			done(err)
 		})

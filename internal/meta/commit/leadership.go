@@ -83,6 +83,7 @@ func (l *leadership) advance() {
 		l.advanceSearch(logNodes)
 	}
 	l.sender.advance()
+	l.announceSegment()
 	l.startFrame()
 	l.probeLogNodes(logNodes)
 }

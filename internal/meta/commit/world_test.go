@@ -66,6 +66,9 @@ type tail struct {
 	isDown, isFrozen bool
 	hasBusyDisk      bool
 	queueTime        time.Duration
+	// sizeBytes, unless zero, makes the file report its space. With isDiskFull, it refuses the frames beyond that.
+	sizeBytes  int64
+	isDiskFull bool
 }
 
 type group struct {
@@ -74,6 +77,9 @@ type group struct {
 	members []*member
 	// shownAtStart is what a reader of this group must see, because it was acknowledged before the group began.
 	shownAtStart int
+	// segmentEnd is the last index of the newest segment, and segmentRequestCount counts Config.RequestSegment.
+	segmentEnd          uint64
+	segmentRequestCount int
 }
 
 // member implements Member, Storage and Index.
@@ -144,8 +150,9 @@ func (m *member) restart() {
 	var core *Core
 	core = New(Config{
 		Address: m.address, Member: m, Storage: m, Index: m, Random: w.random, Logger: slog.New(slog.DiscardHandler),
-		ReadClock:  func() time.Time { return w.now },
-		StampBatch: func(_ uint64, batch []byte, _ int64) ([]byte, error) { return batch, nil },
+		ReadClock:      func() time.Time { return w.now },
+		RequestSegment: func() { m.group.segmentRequestCount++ },
+		StampBatch:     func(_ uint64, batch []byte, _ int64) ([]byte, error) { return batch, nil },
 		Network: func(call Call) {
 			if m.core == core {
 				w.calls = append(w.calls, pendingCall{call, m})
@@ -216,7 +223,7 @@ func (m *member) GetChanges() *quorumread.ChangeTable { return m.changes }
 func (m *member) GetMap() *ring.Map                   { return m.world.placementMap }
 func (m *member) ListDataKeys() []model.DataKey       { return []model.DataKey{testKey} }
 func (m *member) GetNewestSegment(model.LogIndex) recoverylog.SegmentRef {
-	return recoverylog.SegmentRef{}
+	return recoverylog.SegmentRef{Last: model.EntryID{Index: m.group.segmentEnd}}
 }
 
 func (m *member) ProposeInOrder(buildData func(uint64, time.Time) []byte, done replica.ProposalCallback) {
@@ -385,6 +392,8 @@ func (t *tail) serveCall(request any) (any, error) {
 			return nil, errOtherTail
 		} else if request.MaxQueueTime > 0 && t.queueTime > request.MaxQueueTime {
 			return nil, model.Errorf(model.CodeOverloaded, "the queue is long")
+		} else if t.isDiskFull && t.countUsedBytes()+measureFrame(&request.Frame) > t.sizeBytes {
+			return nil, model.Errorf(model.CodeDiskFull, "the tail file is full")
 		} else if header.Epoch >= t.promised {
 			t.promised, t.frames = header.Epoch, append(slices.Clip(t.frames), request.Frame)
 			if t.newest == nil || header.Compare(t.newest) >= 0 {
@@ -392,9 +401,25 @@ func (t *tail) serveCall(request any) (any, error) {
 			}
 		}
 	}
-	return &wire.TailState{
+	state := &wire.TailState{
 		Tail: t.node.Tail, PromisedEpoch: t.promised, Newest: t.newest, HasBusyDisk: t.hasBusyDisk,
-	}, nil
+	}
+	if t.sizeBytes > 0 {
+		state.Space = &wire.TailSpace{SizeBytes: t.sizeBytes, UsedBytes: t.countUsedBytes(), IsDiskFull: t.isDiskFull}
+		state.UncoveredShare = float64(t.countUsedBytes()) / float64(t.sizeBytes)
+	}
+	return state, nil
+}
+
+func measureFrame(frame *recoverylog.Frame) int64 { return int64(len(frame.Entries.Ciphertext)) }
+
+func (t *tail) countUsedBytes() (usedBytes int64) {
+	for index := range t.frames {
+		if t.frames[index].Header.Last.Index > t.newest.NewestSegment.Last.Index {
+			usedBytes += measureFrame(&t.frames[index])
+		}
+	}
+	return usedBytes
 }
 
 // run delivers every call to a node that is not frozen, and ticks the members of the groups, for duration.

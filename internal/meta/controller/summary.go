@@ -87,6 +87,12 @@ func assessClientService(status *statusapi.Status) statusapi.ClientService {
 	switch {
 	case lacksLogQuorum(status):
 		service.Writes = statusapi.Service{State: statusapi.ServiceRefused, Reason: "too few log nodes are up"}
+	case status.IsLogFull && partitions.Writable == 0:
+		service.Writes = statusapi.Service{
+			State: statusapi.ServiceRefused,
+			Reason: fmt.Sprintf("fewer than %d data nodes can store blobs, and the recovery log is full",
+				status.ReplicaCount),
+		}
 	case status.Settings.IndexFull:
 		service.Writes = statusapi.Service{
 			State:  statusapi.ServiceRefused,

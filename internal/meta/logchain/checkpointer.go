@@ -48,7 +48,7 @@ func (c *checkpointer) runStep(ctx context.Context) error {
 		c.pausedUntil = time.Now().Add(erasurePollInterval)
 		return nil
 	}
-	if !c.hasWritablePartition() {
+	if !c.canStoreCheckpoint() {
 		return nil
 	}
 	startedAt := time.Now()
@@ -89,8 +89,9 @@ func (c *checkpointer) isOutdated(ctx context.Context, chain *recoverylog.Chain,
 		return false
 	}
 	_, now := c.Index.GetAppliedTime()
+	replayBytes := max(replayFactor*newest.SizeBytes, c.limitReplayBytes(minReplayBytes))
 	if c.assessBlobs() == blobLost || now.Sub(time.UnixMilli(newest.CreatedAt)).Abs() >= maxCheckpointAge ||
-		chain.SegmentBytes >= min(max(replayFactor*newest.SizeBytes, minReplayBytes), maxReplayBytes) ||
+		chain.SegmentBytes >= min(replayBytes, maxReplayBytes) ||
 		newest.Manifest.Seals.GetSeal(0).Key != c.Index.GetState().SealingKey {
 		return true
 	}

@@ -9,6 +9,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
 )
 
@@ -85,9 +86,11 @@ func (r *Reader) readFrames(
 	}
 	frames, start := frameSet{}, last
 	var failure error
+	haveAllAnswered := true
 	for pendingCount := len(r.Disks); pendingCount > 0 && start.Index > afterIndex; pendingCount-- {
 		next := <-pages
 		if next.TailPage == nil {
+			haveAllAnswered = false
 			continue
 		}
 		if next.NextCursor != 0 {
@@ -102,10 +105,29 @@ func (r *Reader) readFrames(
 		start = frames.traceBack(start, afterIndex).Start
 	}
 	if start.Index > afterIndex {
+		if haveAllAnswered && failure == nil {
+			failure = errAllAnswered
+		}
 		return Run{}, errors.Join(ctx.Err(), failure, fmt.Errorf(
 			"%w: none of the %d data nodes that were found has entry %d", ErrGap, len(r.Disks), start.Index))
 	}
 	return frames.traceBack(last, afterIndex), nil
+}
+
+var errAllAnswered = errors.New("each data node that was asked has returned its frames")
+
+// IsEntryLost reports whether err, from a Reader of the nodes that are up in placementMap, shows that no tail file of
+// the cluster has an entry.
+func IsEntryLost(err error, placementMap *ring.Map) bool {
+	if !errors.Is(err, errAllAnswered) {
+		return false
+	}
+	for node := range placementMap.Nodes() {
+		if node.Health.IsDown && node.State != ring.NodeRetired && node.State != ring.NodeReplaced {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *Reader) addFrame(frames frameSet, frame recoverylog.Frame) error {

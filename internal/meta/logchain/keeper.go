@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	// tickInterval is short enough that the smallest tail file cannot fill up between two ticks.
 	tickInterval    = 250 * time.Millisecond
 	maxRetryDelay   = 10 * time.Second
 	warningInterval = time.Minute
@@ -35,6 +34,11 @@ type KeeperConfig struct {
 	WaitUntilStored func(ctx context.Context, index model.LogIndex) error
 	// GetStoredHeader returns the last frame that this leader has stored, or nil.
 	GetStoredHeader func() *recoverylog.FrameHeader
+	// NeedsSegmentAfter reports whether the entries after the segment that ends at segmentEnd are filling a tail file.
+	// Keeper.RequestSegment is called when that begins.
+	NeedsSegmentAfter func(segmentEnd uint64) bool
+	// GetCapacityBytes sums the capacities of the data nodes.
+	GetCapacityBytes func() int64
 	// MaxSegmentAge is the longest time for which an entry stays only in the tail files.
 	MaxSegmentAge time.Duration
 	// ListMembers returns the leader's view of the group.
@@ -57,11 +61,6 @@ type Keeper struct {
 	restartIndex atomic.Uint64
 	// coveredUntil is a cluster time, in milliseconds, before which no entry belongs to a future segment, or zero.
 	coveredUntil atomic.Int64
-	// fillingEnd, unless zero, is the first index after a segment whose later entries have filled maxUncoveredShare of
-	// a tail file.
-	fillingEnd atomic.Uint64
-	// lacksBlob is set while a blob of a segment or checkpoint is known to have no copy.
-	lacksBlob atomic.Bool
 	// frames and blobs are nil until their first audit has ended.
 	frames atomic.Pointer[frameAudit]
 	blobs  atomic.Pointer[blobAudit]
@@ -84,12 +83,14 @@ func (k *Keeper) getNamedEnd() uint64 {
 	return 0
 }
 
+// RequestSegment makes the keeper check at once whether a segment is due. It does not block.
+func (k *Keeper) RequestSegment() { wait.Notify(k.segmentWakeups) }
+
 // Run returns when ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { k.repeatStep(ctx, "segment", k.segmentWakeups, newSegmenter(k).runStep) })
 	workers.Go(func() { k.repeatStep(ctx, "checkpoint", nil, new(checkpointer{Keeper: k}).runStep) })
-	workers.Go(func() { k.repeatStep(ctx, "frame", nil, k.watchTails) })
 	workers.Go(func() { k.repeatStep(ctx, "frame", nil, k.auditFrames) })
 	workers.Go(func() { k.repeatStep(ctx, "blob", nil, (&blobAuditor{Keeper: k}).runStep) })
 	workers.Wait()
@@ -116,6 +117,9 @@ func (k *Keeper) repeatStep(ctx context.Context, kind string, wakeups chan struc
 func (k *Keeper) hasWritablePartition() bool {
 	return len(k.Index.GetMap().ListWritablePartitions()) > 0
 }
+
+// hasFullPartition reports whether a blob could go to the reserve of full disks.
+func (k *Keeper) hasFullPartition() bool { return len(k.Index.GetMap().ListFullPartitions(nil)) > 0 }
 
 func (k *Keeper) commitStep(ctx context.Context, step indexcmd.RecoveryLogStep) error {
 	_, err := k.Client.Commit(ctx, indexcmd.Command{Maintenance: &indexcmd.Maintenance{RecoveryLog: &step}})

@@ -17,9 +17,6 @@ const (
 	targetSegmentBytes = 6 << 20
 	// entryOverheadBytes exceeds the encoding of an entry without its proposal.
 	entryOverheadBytes = 32
-	// maxUncoveredShare of a tail file starts a segment. The remainder absorbs the time to write it.
-	maxUncoveredShare = 0.25
-	tailPollTimeout   = 500 * time.Millisecond
 	// gapTimeout is how long the entries that no member has are awaited from a log node, before the log begins again.
 	gapTimeout = 10 * time.Second
 )
@@ -46,15 +43,16 @@ func (s *segmenter) runStep(ctx context.Context) error {
 			return err
 		}
 	}
-	if s.isSegmentDue() && s.hasWritablePartition() {
+	var err error
+	if s.isSegmentDue() && (s.hasWritablePartition() || s.hasFullPartition()) {
 		_, startedAt := s.Index.GetAppliedTime()
-		if err := s.writeSegments(ctx); err != nil {
-			return err
+		if err = s.writeSegments(ctx); err == nil {
+			s.coveredUntil.Store(startedAt.UnixMilli())
+			s.cutAt = time.Now()
 		}
-		s.coveredUntil.Store(startedAt.UnixMilli())
-		s.cutAt = time.Now()
 	}
-	return s.releaseGarbage(ctx)
+	// The garbage may take the space for which a segment has failed.
+	return cmp.Or(err, s.releaseGarbage(ctx))
 }
 
 // readStoredEnd waits until the recovery log has stored every applied entry, and returns a recent one.
@@ -81,7 +79,7 @@ func (s *segmenter) restartLog(ctx context.Context) error {
 func (s *segmenter) isSegmentDue() bool {
 	chain := s.Index.GetRecoveryChain()
 	logNodes, _ := s.Index.GetLogNodes()
-	isFilling := s.fillingEnd.Load() == chain.Newest.Last.Index+1
+	isFilling := s.NeedsSegmentAfter(chain.Newest.Last.Index)
 	hasLostCopy := max(uint64(logNodes.ChangedAt), s.frames.Load().getUnderReplicatedIndex()) > chain.Newest.Last.Index
 	return isFilling || time.Since(s.cutAt) >= s.MaxSegmentAge ||
 		chain.Complete.ID != chain.Linked.ID || (hasLostCopy && chain.Linked.ID != 0)
@@ -109,11 +107,13 @@ func (s *segmenter) writeSegments(ctx context.Context) error {
 }
 
 // readEntries returns some entries after start. The members lack them after a restore, or if no segment could be
-// written for long. After gapTimeout it gives them up.
+// written for long. It gives them up after gapTimeout, or once no data node can have them, because the clients may
+// be waiting for the next segment.
 func (s *segmenter) readEntries(ctx context.Context, start model.EntryID, end model.Witness) (Run, error) {
 	run, err := s.readFromMembers(ctx, start, end.Group)
 	if errors.Is(err, changelog.ErrTruncated) || errors.Is(err, changelog.ErrOtherHistory) {
-		run, err = s.newReader().readFrames(ctx, s.Index.GetState().Cluster, start.Index, end.GetEntryID())
+		reader := NewReader(s.Client.GetTransport(), s.Index.GetMap(), s.Index.ListDataKeys())
+		run, err = reader.readFrames(ctx, s.Index.GetState().Cluster, start.Index, end.GetEntryID())
 	}
 	switch {
 	case !errors.Is(err, ErrGap):
@@ -121,8 +121,8 @@ func (s *segmenter) readEntries(ctx context.Context, start model.EntryID, end mo
 	case s.missingSince.IsZero():
 		s.missingSince = time.Now()
 	}
-	isLost := errors.Is(err, ErrGap) &&
-		(time.Since(s.missingSince) > gapTimeout || s.Index.GetRecoveryChain().Linked.ID == 0)
+	isLost := IsEntryLost(err, s.Index.GetMap()) || (errors.Is(err, ErrGap) &&
+		(time.Since(s.missingSince) > gapTimeout || s.Index.GetRecoveryChain().Linked.ID == 0))
 	if isLost {
 		s.Logger.Warn("the recovery log begins again from a new checkpoint", "cause", err)
 		return Run{}, cmp.Or(s.restartLog(ctx), err)

@@ -34,6 +34,11 @@ func (n *node) startCommitCore(address string, transport *rpc.Client, metrics pr
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 		ScheduleTick: func(delay time.Duration) { time.AfterFunc(delay, n.commits.Tick) },
 		RecordCommit: newCommitRecorder(metrics),
+		RequestSegment: func() {
+			if keeper := n.keeper.Load(); keeper != nil {
+				keeper.RequestSegment()
+			}
+		},
 	})
 	go wait.Repeat(ctx, commit.TickInterval, n.commits.Tick)
 

@@ -129,6 +129,7 @@ func (n *node) assembleStatus(runner *controller.Runner) *statusapi.Status {
 	status.Gateways = n.gateways.listGateways(time.Now(), n.index.ListGateways())
 	status.Mirrors = controller.DescribeMirrors(n.readClusterTime(), n.index.ListMirrors())
 	status.Clock = n.describeClock()
+	status.IsLogFull = n.commits.IsLogFull()
 	log := n.keeper.Load().Assess()
 	status.IsRecoverable, status.HasRecoveryGap, status.LacksLogCopies = log.IsRecoverable, log.HasGap, log.LacksCopies
 	status.RefusedNodes = append(status.RefusedNodes, n.upgrades.ListRefusedNodes(status.DataNodes)...)

@@ -113,7 +113,7 @@ func (n *leaderTerm) runProgressUpdates(ctx context.Context, runner *controller.
 
 // commitMaintenance reports whether every command succeeded. It stays one batch ahead of the recovery log.
 func (n *leaderTerm) commitMaintenance(ctx context.Context, commands []indexcmd.Command) bool {
-	if n.commits.CheckWriteQuorum() != nil || n.waitUntilStored(ctx, model.LogIndex(n.maintainedIndex.Load())) != nil {
+	if !n.commits.AdmitMaintenance() || n.waitUntilStored(ctx, model.LogIndex(n.maintainedIndex.Load())) != nil {
 		return false
 	}
 	results, err := n.client.CommitAll(ctx, commands)

@@ -34,7 +34,8 @@ func (n *leaderTerm) newKeeper(runner *controller.Runner) *logchain.Keeper {
 	return logchain.NewKeeper(logchain.KeeperConfig{
 		Index: n.index, Client: n.client, Blobs: n.newBlobStore(n.client), ListMembers: n.group.ListMembers,
 		WaitUntilStored: n.waitUntilStored, GetStoredHeader: n.commits.GetStoredHeader,
-		SelectWorkingLogNodes: runner.SelectWorkingLogNodes,
+		SelectWorkingLogNodes: runner.SelectWorkingLogNodes, GetCapacityBytes: runner.GetCapacityBytes,
+		NeedsSegmentAfter: func(end uint64) bool { return n.commits.GetTailUsage().NeedsSegmentAfter(end) },
 		// A pass of erasure removes the entries that are one interval old from the Raft log.
 		MaxSegmentAge: min(maxSegmentAge, n.erasureInterval/2), Logger: n.logger,
 	})
