@@ -88,7 +88,7 @@ func (c *Client) retryOnLeader(
 				return call(ctx, leader)
 			})
 			if model.CodeOf(err) == model.CodeUnavailable && isTransportFailure(err) {
-				c.transport.CheckRoute(leader)
+				c.checkRoute(leader)
 			}
 			if attempts.RecordAttempt(err) {
 				return attempts, err
@@ -116,6 +116,13 @@ func (c *Client) SetRouteCheckDelay(delay time.Duration) {
 	c.routeCheckDelay.Store(int64(min(delay, requestTimeout/3)))
 }
 
+// checkRoute seeks no relay for a background client while no member answers, because only a member can be one.
+func (c *Client) checkRoute(leader string) {
+	if c.minHedgeInterval == 0 || !c.router.isGroupSilent.Load() {
+		c.transport.CheckRoute(leader)
+	}
+}
+
 // callWhileLeader runs call and cancels it when leaderCtx ends.
 func (c *Client) callWhileLeader(
 	ctx, leaderCtx context.Context, leader string, call func(ctx context.Context) error,
@@ -132,7 +139,7 @@ func (c *Client) callWhileLeader(
 		var backoff wait.Backoff
 		wait.RunSteps(ctx, nil, func() time.Duration {
 			if !time.Now().Before(routeCheckAt) {
-				c.transport.CheckRoute(leader)
+				c.checkRoute(leader)
 			}
 			_, _ = c.RefreshState(ctx) // Only the routing hints in the answer matter.
 			// The leader is confirmed, and may be late because of the checks of a thousand background clients.

@@ -3,6 +3,7 @@ package metaclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -71,6 +72,7 @@ type hedgedRead struct {
 	inFlight, failed []string
 	backoff          wait.Backoff
 	lastErr          error
+	hasAnswer        bool
 }
 
 // read asks the fastest member, and further members while no answer has come, until ctx ends.
@@ -82,6 +84,9 @@ func (c *Client) read(
 	plan := &hedgedRead{ctx: ctx, client: c, queries: queries, minHedgeDelay: max(minHedgeDelay, c.minHedgeInterval)}
 	winner, err := c.readRunner.Run(ctx, plan)
 	if err != nil {
+		if !plan.hasAnswer && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			c.router.isGroupSilent.Store(true)
+		}
 		return nil, newReadTimeoutError(cmp.Or(plan.lastErr, context.Cause(ctx)))
 	}
 	return winner.response, winner.err
@@ -96,7 +101,10 @@ func (h *hedgedRead) StartAttempts(reporter hedge.Reporter[readOutcome], isLate 
 		h.failed = nil
 	}
 	address, latency := h.client.router.chooseReader(slices.Concat(h.inFlight, h.failed))
-	if address == "" {
+	if address == "" && len(h.failed) == 0 {
+		// Every member has the read already, and a failure causes the next call.
+		return max(maxRetryDelay, 2*h.client.minHedgeInterval), nil
+	} else if address == "" {
 		return h.backoff.Advance(minRetryDelay, maxRetryDelay), nil
 	}
 	h.inFlight = append(h.inFlight, address)
@@ -105,6 +113,10 @@ func (h *hedgedRead) StartAttempts(reporter hedge.Reporter[readOutcome], isLate 
 }
 
 func (h *hedgedRead) AcceptOutcome(outcome readOutcome) bool {
+	if !isTransportFailure(outcome.err) {
+		h.hasAnswer = true
+		h.client.router.isGroupSilent.Store(false)
+	}
 	if model.CodeOf(outcome.err) == model.CodeAccessDenied {
 		return true // Every member refuses the credential.
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"photostore/internal/base/average"
@@ -28,6 +29,8 @@ type router struct {
 	// sparesLeader sends the reads of a large group to its followers. A fleet of data nodes reads most after an outage,
 	// when every commit waits for the leader too.
 	sparesLeader bool
+	// isGroupSilent is set from a read that no member has answered until the next answer, which may be a refusal.
+	isGroupSilent atomic.Bool
 
 	mutex sync.Mutex
 	// addresses are the members, followed by the seeds that are not members. The seeds stay,

@@ -2,20 +2,27 @@ package datanode
 
 import (
 	"context"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 )
 
 // announceDisk tells every metadata node where this disk is while no leader answers its heartbeats. A restore
 // has no other list of the data nodes.
+//
+// An announcement that every member has received counts like an answered heartbeat. A group that is merely overloaded
+// would otherwise get several times as many calls as a healthy one.
 func (n *node) announceDisk(ctx context.Context) {
+	var deliveredAt time.Time
 	wait.Repeat(ctx, wire.AnnouncementInterval, func() {
-		cluster, answeredAt := n.store.GetIdentity().ClusterID, n.heartbeatAnsweredAt.Load()
-		if cluster == 0 || (answeredAt != nil && time.Since(*answeredAt) < wire.AnnouncementDelay) {
+		cluster := n.store.GetIdentity().ClusterID
+		if cluster == 0 || n.wasHeartbeatAnsweredWithin(wire.AnnouncementDelay) ||
+			time.Since(deliveredAt) < wire.AnnouncementDelay {
 			return
 		}
 		announcement := &wire.DiskAnnouncement{
@@ -23,13 +30,25 @@ func (n *node) announceDisk(ctx context.Context) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, wire.AnnouncementDelay)
 		defer cancel()
-		var calls sync.WaitGroup
+		// The search for the leader has opened this lane to every member, so it needs no further handshake.
+		method := wire.MethodAnnounceDisk.WithLane(rpc.LaneSmall)
+		startedAt := time.Now()
+		var calls errgroup.Group
 		for _, address := range n.meta.ListAddresses() {
-			// A failed call is repeated after the interval.
-			calls.Go(func() { _, _ = wire.MethodAnnounceDisk.Call(ctx, n.meta.GetTransport(), address, announcement) })
+			calls.Go(func() error {
+				_, err := method.Call(ctx, n.meta.GetTransport(), address, announcement)
+				return err
+			})
 		}
-		calls.Wait()
+		if calls.Wait() == nil {
+			deliveredAt = startedAt
+		}
 	})
+}
+
+func (n *node) wasHeartbeatAnsweredWithin(period time.Duration) bool {
+	answeredAt := n.heartbeatAnsweredAt.Load()
+	return answeredAt != nil && time.Since(*answeredAt) < period
 }
 
 func (n *node) handleReadDataKeys(_ context.Context, request *wire.SyncDataKeysRequest) (*[]model.DataKey, error) {

@@ -64,15 +64,25 @@ func (r *reachability) recordCheck(address, failure string, logger *slog.Logger)
 	return addressRetryDelay
 }
 
+// isAddressCheckUseful is false for a verified node whose heartbeats are unanswered. No leader would learn the result,
+// and the members may be busy with the handshakes of a whole fleet.
+func (n *node) isAddressCheckUseful() bool {
+	interval := time.Duration(n.reachability.heartbeatInterval.Load())
+	return !n.reachability.isVerified.Load() || n.wasHeartbeatAnsweredWithin(interval+time.Second)
+}
+
 // checkAddress keeps the last result while no metadata node answers.
 func (n *node) checkAddress(ctx context.Context) {
 	var backoff wait.Backoff
 	n.reachability.errorLog.Interval = errorLogInterval
 	request := &wire.CheckAddressRequest{Address: n.registration.Address, StartID: n.registration.StartID}
 	wait.RunSteps(ctx, nil, func() time.Duration {
-		response, err := n.meta.CheckAddress(ctx, request)
 		// The jitter spreads the nodes that have started together.
 		addJitter := func(delay time.Duration) time.Duration { return delay/2 + rand.N(delay) }
+		if !n.isAddressCheckUseful() {
+			return addJitter(n.reachability.getCheckInterval())
+		}
+		response, err := n.meta.CheckAddress(ctx, request)
 		if err != nil && n.reachability.isVerified.Load() {
 			// The members may be overloaded, and nothing waits for this check.
 			return addJitter(n.reachability.getCheckInterval())
