@@ -25,7 +25,7 @@ const (
 func (n *node) registerIndexHandlers(server *rpc.Server) {
 	wire.MethodRead.Handle(server, n.handleRead)
 	wire.MethodLocateBlobs.Handle(server, n.handleLocateBlobs)
-	wire.MethodCommit.Handle(server, n.handleCommit)
+	wire.MethodCommit.Handle(server, limitConfirmations(n.handleCommit))
 	wire.MethodListErasurePasses.Handle(server, n.handleListErasurePasses)
 	wire.MethodInitialize.HandleWithOperator(server, n.handleInitialize)
 }
