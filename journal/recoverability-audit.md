@@ -35,6 +35,11 @@ A blob is lost, and a checkpoint is due, once each holder has denied it or is de
 
 The list of blobs comes from the index, and not from the headers of the segments. The state machine keeps the two equal, and the walk would read one block of each segment.
 
+## Cost
+
+On three cores of a busy machine, comparing 250 frames of nine log nodes takes the leader 0.2 to 0.9 ms, and 16,384 frames, a quarter of the largest file, 15 to 17 ms. The first is a tick at 1,000 frames a second.
+The second follows only an election or a change of a log node. The throughput of the main job was not compared.
+
 ## What it does not see
 
 The audit reads no bytes. A bit that flips in a blob stays unknown until a read, a repair or the scrub meets it, and one in a tail file until that is read or opened again.

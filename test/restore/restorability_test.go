@@ -2,8 +2,8 @@ package restore
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -86,7 +86,8 @@ func TestIndexIsRestorableAfterEachRollback(t *testing.T) {
 	}))
 }
 
-// A member that joins by a snapshot lacks the entries that the log nodes have missed, so its frames skip them.
+// A member that joins by a snapshot lacks the entries that the log nodes have missed, so it must not write the next
+// frame. Two data nodes take frames but no segment, which would close a gap.
 func TestIndexIsRestorableAfterANewMemberHasLed(t *testing.T) {
 	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 3, DataNodeCount: 3})
 	follower := "meta-1"
@@ -98,16 +99,16 @@ func TestIndexIsRestorableAfterANewMemberHasLed(t *testing.T) {
 	c.WaitForState("data-2", "down")
 	c.Kill(follower)
 	c.Wipe(follower)
+	logLength := len(c.ReadLog(follower))
+	hasLed := func() bool { return strings.Contains(c.ReadLog(follower)[logLength:], "confirmed the log") }
 	c.Start(follower)
 	harness.WaitUntil(t, func() error {
-		if result := c.TryRun("member", "transfer", follower); result.ExitCode != 0 {
-			return errors.New(result.Stderr)
+		if hasLed() {
+			return nil
 		}
-		return nil
+		// The command can fail although the member has led, because it resigns at once.
+		return fmt.Errorf("%s has not led: %s", follower, c.TryRun("member", "transfer", follower).Stderr)
 	})
-	c.Start("data-1", "data-2")
-	acknowledgedIndex := c.commitChange()
-	c.WaitUntilSettled()
-	c.WaitUntilRecoverable()
-	require.NoError(t, c.checkRestorability(acknowledgedIndex))
+	c.Start("data-1")
+	require.NoError(t, c.checkRestorability(c.commitChange()))
 }

@@ -13,8 +13,6 @@ type Tail struct {
 	// PromisedEpoch is the lowest epoch that the file accepts. Lineage is that of its newest frame, or nil.
 	PromisedEpoch recoverylog.Epoch `json:"-" cbor:"PromisedEpoch,omitempty"`
 	Lineage       *model.Lineage    `json:"-" cbor:"Lineage,omitempty"`
-	// DroppedIndex, unless zero, ends the last frame that the file has given up before it knew of a segment for it.
-	DroppedIndex uint64 `json:"-" cbor:"DroppedIndex,omitempty"`
 	// HasLogDirectory means that the file is in --log-dir.
 	HasLogDirectory bool `json:"log_dir"`
 	// Error, unless empty, is why the file takes no frames.

@@ -336,7 +336,7 @@ func (s *tailServer) addReport(report *wire.NodeReport) {
 	status := file.GetStatus()
 	report.Tail = &statusapi.Tail{
 		ID: status.ID, SizeBytes: status.SizeBytes, PromisedEpoch: status.PromisedEpoch, Lineage: status.Lineage,
-		HasLogDirectory: file.isInLogDirectory, DroppedIndex: status.DroppedIndex,
+		HasLogDirectory: file.isInLogDirectory,
 	}
 	if err := findTailFailure(status); err != nil {
 		report.Tail.Error = err.Error()

@@ -69,6 +69,8 @@ type Config struct {
 	ScheduleTick func(delay time.Duration)
 	// RequestSegment, unless nil, is called when Core.GetTailUsage reaches wire.FillingShare. It does not block.
 	RequestSegment func()
+	// ResignLeadership, unless nil, tries for SuccessorTimeout to let another voter lead. It does not block.
+	ResignLeadership func()
 	// RecordCommit, unless nil, gets the times of a batch until it was applied, and from then until it was stored.
 	RecordCommit func(applyTime, storeTime time.Duration)
 	Random       *rand.Rand
@@ -107,6 +109,8 @@ type Core struct {
 	witnesses  witnessWriter
 	// reports holds what each disk's last heartbeat to this process has stated.
 	reports map[model.DiskID]diskReport
+	// missingEntries outlasts a leadership.
+	missingEntries missingEntries
 	// electionSearch looks for the end of the log while a restarted member knows no leader.
 	electionSearch       *Search
 	hasInformedElections bool

@@ -98,7 +98,7 @@ func (l *leadership) startFrame() {
 	}
 	frame, key, err := c.buildFrame(w, logNodes)
 	if err != nil {
-		return // The member is stopping.
+		return // The member is stopping, or leaves the frame to its successor.
 	}
 	frame.Header.Stored = l.progress.Stored
 	header := frame.Header
@@ -159,6 +159,8 @@ func (c *Core) buildFrame(w *frameWriter, logNodes *indexcmd.LogNodes) (*recover
 	if lastIndex > previousIndex {
 		entries, err := c.config.Storage.ReadEntries(uint64(previousIndex), uint64(lastIndex), maxFrameBytes)
 		switch {
+		case errors.Is(err, replica.ErrTruncated) && c.deferToSuccessor(w.cursor):
+			return nil, nil, err
 		case errors.Is(err, replica.ErrTruncated) || (err == nil && key == nil):
 			// The position alone still exposes a rollback. A restore needs a checkpoint after the gap.
 			header.Last = c.findEntry(lastIndex)

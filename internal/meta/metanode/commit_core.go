@@ -34,6 +34,13 @@ func (n *node) startCommitCore(address string, transport *rpc.Client, metrics pr
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 		ScheduleTick: func(delay time.Duration) { time.AfterFunc(delay, n.commits.Tick) },
 		RecordCommit: newCommitRecorder(metrics),
+		ResignLeadership: func() {
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, commit.SuccessorTimeout)
+				defer cancel()
+				n.group.ResignLeadership(ctx)
+			}()
+		},
 		RequestSegment: func() {
 			if keeper := n.keeper.Load(); keeper != nil {
 				keeper.RequestSegment()
