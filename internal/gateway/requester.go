@@ -87,6 +87,7 @@ func (r *requester) GetTiming() metaclient.RequestTiming {
 	return metaclient.RequestTiming{
 		ArrivedAt:    origin.Add(r.arrivedAt),
 		DelayStart:   origin.Add(max(sendingAt, uptime(r.sendingAt.Load()))),
+		SendingAt:    origin.Add(uptime(r.sendingAt.Load())),
 		ConnectionID: r.socket.connectionID,
 	}
 }

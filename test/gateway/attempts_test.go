@@ -74,7 +74,7 @@ func TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient(t *testing.T) 
 	require.Equal(t, http.StatusServiceUnavailable, sendPut(now.Add(-2*time.Second)), "the retry had the same date")
 	require.Equal(t, http.StatusOK, sendPut(now.Add(-time.Second)))
 
-	// The time for which the client is still sending moves the cutoff.
+	// A proxy may hold the body too, so its late arrival does not show that the client still waits.
 	signedAt := time.Now().Add(-time.Minute)
 	require.Equal(t, http.StatusNoContent,
 		sendRequest("gateway-1", http.MethodDelete, "slow", client, signedAt.Add(2*time.Second), nil))
@@ -84,7 +84,7 @@ func TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient(t *testing.T) 
 		_, _ = io.WriteString(sender, "photo") // The response shows a failure.
 		sender.Close()
 	}()
-	require.Equal(t, http.StatusOK, sendRequest("gateway-2", http.MethodPut, "slow", client, signedAt, body))
+	require.Equal(t, http.StatusServiceUnavailable, sendRequest("gateway-2", http.MethodPut, "slow", client, signedAt, body))
 }
 
 // holdingTransport fails the first request, and keeps it as a proxy can.
@@ -142,4 +142,18 @@ func TestPresignedPutSucceedsAfterLaterChangesOfItsSigner(t *testing.T) {
 		require.NoError(t, deletePhoto(t.Context(), bucket.Client, &bucket.Name))
 		require.Equal(t, http.StatusOK, sendForStatus(t, presigned))
 	}
+}
+
+func TestHeldAttemptOfACallThatFailedAtTheGatewayHasNoEffect(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	transport := &holdingTransport{}
+	retrying := cluster.NewS3Client("gateway-1", func(options *s3.Options) {
+		options.HTTPClient, options.RetryMaxAttempts = transport, 5
+		options.Retryer = retry.AddWithMaxBackoffDelay(retry.NewStandard(), time.Millisecond)
+	})
+	require.ErrorContains(t, buildPut([]byte("photo"))(t.Context(), retrying, new("photos")), "NoSuchBucket")
+	bucket := cluster.CreateBucket("photos")
+	require.Equal(t, http.StatusServiceUnavailable, sendForStatus(t, transport.held))
+	require.Equal(t, http.StatusNotFound, sendForStatus(t, presignRequest(t, bucket, http.MethodGet, *photoKey)))
 }

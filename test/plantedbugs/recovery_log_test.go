@@ -80,7 +80,7 @@ var recoveryLogBugs = []bug{
 		check{[]string{"./test/simulation", "-run", "^TestSchedules$/restore-on-stalled-disk"}, "seed [0-9]+ at"}},
 	{"routing hints confirm the cached configuration", "cluster/metaclient/optimistic.go", `{Key: "/"}`, "{}",
 		checkSchedule("former-group-confirms-cache")},
-	{"higher attempt is ignored", "meta/index/apply/attempts.go", "retry.Number > attempt.Number && ", "false && ",
+	{"higher attempt is ignored", "meta/index/apply/attempts.go", "retry.Number > attempt.Number", "retry.Number > 99",
 		checkSeeds("I6: a held mutation")},
 	{"later signature is ignored", "meta/index/apply/attempts.go", "change.SignedAt > lateness.LastConcurrentDate",
 		"false", checkSeeds("I6: a held mutation")},

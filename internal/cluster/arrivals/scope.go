@@ -1,6 +1,7 @@
 package arrivals
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -30,6 +31,19 @@ const (
 	kindBucketDeletion
 )
 
+// BucketAlias, unless it is NoAlias, stands for the ID of a command's bucket in each of its scopes.
+type BucketAlias uint64
+
+// NoAlias gives each creation of a bucket its own scopes.
+const NoAlias BucketAlias = 0
+
+// ComputeBucketAlias returns the alias with which all creations of the bucket name have the same scopes.
+func ComputeBucketAlias(name string) BucketAlias { return BucketAlias(xxhash.Sum64String(name)) }
+
+func (a BucketAlias) replaceID(bucket model.BucketID) uint64 {
+	return cmp.Or(uint64(a), uint64(bucket))
+}
+
 func computeScope(kind scopeKind, id, number uint64, name string) Scope {
 	input := append(make([]byte, 0, 128), byte(kind))
 	input = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(input, id), number)
@@ -43,18 +57,18 @@ func ComputeDeletionScope(bucketName string) Scope {
 
 // AppendOverwrittenScopes appends the scopes in which command can undo a change. It appends none if it
 // cannot name them all, and no claim is then granted.
-func AppendOverwrittenScopes(scopes []Scope, command *indexcmd.Command) []Scope {
+func AppendOverwrittenScopes(scopes []Scope, command *indexcmd.Command, alias BucketAlias) []Scope {
 	if key, hasKey := command.GetObjectKey(); hasKey {
 		// A write that was meant to add a version destroys the null version once versioning is suspended.
-		scopes = append(scopes, computeScope(kindSuspension, uint64(key.Bucket), 0, ""))
+		scopes = append(scopes, computeScope(kindSuspension, alias.replaceID(key.Bucket), 0, ""))
 	}
-	return appendTargetScopes(scopes, command)
+	return appendTargetScopes(scopes, command, alias)
 }
 
 // appendTargetScopes appends the scopes that command both changes and can undo changes in.
-func appendTargetScopes(scopes []Scope, command *indexcmd.Command) []Scope {
+func appendTargetScopes(scopes []Scope, command *indexcmd.Command, alias BucketAlias) []Scope {
 	if key, hasKey := command.GetObjectKey(); hasKey {
-		scopes = append(scopes, computeScope(kindKey, uint64(key.Bucket), 0, key.Key))
+		scopes = append(scopes, computeScope(kindKey, alias.replaceID(key.Bucket), 0, key.Key))
 	}
 	switch {
 	case command.PutPart != nil:
@@ -65,37 +79,37 @@ func appendTargetScopes(scopes []Scope, command *indexcmd.Command) []Scope {
 	case command.AbortUpload != nil:
 		scopes = append(scopes, computePartsScope(*command.AbortUpload))
 	case command.UpdateBucket != nil:
-		scopes = appendSettingScopes(scopes, command.UpdateBucket)
+		scopes = appendSettingScopes(scopes, command.UpdateBucket, alias)
 	case command.CreateBucket != nil:
 		scopes = append(scopes, computeScope(kindBucketName, 0, 0, command.CreateBucket.Name))
 	case command.DeleteBucket != nil && command.DeletedBucketName != "":
 		scopes = append(scopes, computeScope(kindBucketName, 0, 0, command.DeletedBucketName),
-			computeContentsScope(*command.DeleteBucket))
+			computeContentsScope(*command.DeleteBucket, alias))
 	}
 	return scopes
 }
 
 // AppendChangedScopes appends the scopes in which another command can undo command.
-func AppendChangedScopes(scopes []Scope, command *indexcmd.Command) []Scope {
+func AppendChangedScopes(scopes []Scope, command *indexcmd.Command, alias BucketAlias) []Scope {
 	switch {
 	case command.PutPart != nil:
 		upload := command.PutPart.Upload
-		scopes = append(scopes, computePartsScope(upload), computeContentsScope(upload.Target.Bucket))
+		scopes = append(scopes, computePartsScope(upload), computeContentsScope(upload.Target.Bucket, alias))
 	case command.CreateUpload != nil && !command.CreateUpload.Upload.IsInternal:
-		scopes = append(scopes, computeContentsScope(command.CreateUpload.Bucket))
+		scopes = append(scopes, computeContentsScope(command.CreateUpload.Bucket, alias))
 	case command.DeleteBucket != nil && command.DeletedBucketName != "":
 		scopes = append(scopes, ComputeDeletionScope(command.DeletedBucketName))
 	case command.UpdateBucket != nil:
-		scopes = append(scopes, computeContentsScope(command.UpdateBucket.Bucket))
+		scopes = append(scopes, computeContentsScope(command.UpdateBucket.Bucket, alias))
 		if command.UpdateBucket.Versioning == model.VersioningSuspended {
-			scopes = append(scopes, computeScope(kindSuspension, uint64(command.UpdateBucket.Bucket), 0, ""))
+			scopes = append(scopes, computeScope(kindSuspension, alias.replaceID(command.UpdateBucket.Bucket), 0, ""))
 		}
 	}
-	return appendTargetScopes(scopes, command)
+	return appendTargetScopes(scopes, command, alias)
 }
 
-func appendSettingScopes(scopes []Scope, update *indexcmd.UpdateBucket) []Scope {
-	bucket := uint64(update.Bucket)
+func appendSettingScopes(scopes []Scope, update *indexcmd.UpdateBucket, alias BucketAlias) []Scope {
+	bucket := alias.replaceID(update.Bucket)
 	if update.Versioning != model.VersioningOff {
 		scopes = append(scopes, computeScope(kindVersioning, bucket, 0, ""))
 	}
@@ -121,6 +135,6 @@ func computePartsScope(upload indexcmd.UploadRef) Scope {
 	return computeScope(kindParts, uint64(upload.ID), 0, "")
 }
 
-func computeContentsScope(bucket model.BucketID) Scope {
-	return computeScope(kindBucketContents, uint64(bucket), 0, "")
+func computeContentsScope(bucket model.BucketID, alias BucketAlias) Scope {
+	return computeScope(kindBucketContents, alias.replaceID(bucket), 0, "")
 }

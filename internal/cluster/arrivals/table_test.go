@@ -102,8 +102,8 @@ func TestScopesOverlapOnlyIfACommandCanUndoAnother(t *testing.T) {
 	for name, command := range commands {
 		var undone []string
 		for otherName, other := range commands {
-			isChanged := func(scope Scope) bool { return slices.Contains(AppendChangedScopes(nil, &other), scope) }
-			if slices.ContainsFunc(AppendOverwrittenScopes(nil, &command), isChanged) {
+			isChanged := func(scope Scope) bool { return slices.Contains(AppendChangedScopes(nil, &other, NoAlias), scope) }
+			if slices.ContainsFunc(AppendOverwrittenScopes(nil, &command, NoAlias), isChanged) {
 				undone = append(undone, otherName)
 			}
 		}

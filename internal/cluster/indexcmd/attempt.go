@@ -20,7 +20,7 @@ type Attempt struct {
 	// Call, unless zero, is a hash that only the attempts of one SDK call share. They are numbered from 1.
 	Call   uint64
 	Number uint16
-	// Lateness is nil if the request arrived when SignedAt says, by the gateway's clock.
+	// Lateness is nil if the whole request arrived when SignedAt says, by the gateway's clock.
 	Lateness *Lateness
 }
 
@@ -34,4 +34,21 @@ type Lateness struct {
 	// MinRetryAge is in milliseconds. A change that is this much older than the batch preceded the request's arrival
 	// by more than a healthy network explains.
 	MinRetryAge int64
+}
+
+// SlowBody describes a late request whose last byte arrived long after its header. A proxy may have held that byte
+// while the client gave up.
+type SlowBody struct {
+	_ struct{} `cbor:",toarray"`
+	// StartIndex is a log index that the gateway knew while the client was certainly waiting.
+	StartIndex model.LogIndex
+	// IsHeaderOnTime means that no change up to StartIndex can have followed the request, whatever its date.
+	IsHeaderOnTime bool
+}
+
+// RecordRetry refuses the earlier attempts of a call, for a retry that the gateway answers without another command.
+type RecordRetry struct {
+	_          struct{} `cbor:",toarray"`
+	UniqueCall uint64
+	Number     uint16
 }

@@ -152,6 +152,13 @@ type Command struct {
 
 	// Attempt may accompany the command of a signed S3 request. It is ignored before model.Format5.
 	Attempt *Attempt `cbor:"600,keyasint,omitempty"`
+	// UniqueCall, SlowBody and RecordRetry need model.Format6. The first two may accompany Attempt.
+	//
+	// UniqueCall is Attempt.Call for a client that never reuses the ID of a call, so that no date is compared. It is
+	// a hash of the request's headers and URL, and is thus equal even if the attempts have different commands.
+	UniqueCall  uint64       `cbor:"601,keyasint,omitempty"`
+	SlowBody    *SlowBody    `cbor:"602,keyasint,omitempty"`
+	RecordRetry *RecordRetry `cbor:"603,keyasint,omitempty"`
 
 	// FirstDataKey may accompany an Initialize or an UpgradeFormat to model.Format4, which then adds it unless the
 	// index has a data key. No copy of the index in the new format then precedes that key.

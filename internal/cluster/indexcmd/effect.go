@@ -32,7 +32,7 @@ func (c *Command) GetEffect() Effect {
 		return Effect{ChangesUploads: true}
 	case c.UpdateSettings != nil && !c.UpdateSettings.changesLookups(), c.AbandonLogNodes != nil:
 		return Effect{ChangesSettings: true}
-	case c.AcknowledgeEvents != nil:
+	case c.AcknowledgeEvents != nil, c.RecordRetry != nil:
 		return Effect{}
 	case c.MapChange != nil, c.UpdateMirror != nil, c.SetLogNodes != nil, c.UpdateGateways != nil, c.AddStripe != nil:
 		return Effect{}

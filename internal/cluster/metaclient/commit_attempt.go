@@ -3,15 +3,23 @@ package metaclient
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math"
+	"slices"
 	"time"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/arrivals"
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/model"
 )
 
-// signingResolution is that of the date in a signature.
-const signingResolution = time.Second
+const (
+	// signingResolution is that of the date in a signature.
+	signingResolution = time.Second
+	// maxPromptLag bounds the time from the date of a request to its arrival, if it is sent at once by a right clock.
+	maxPromptLag = signingResolution + MaxUndetectedDelay
+)
 
 // Signing describes a request that its client signed in order to send it at once.
 type Signing struct {
@@ -22,6 +30,11 @@ type Signing struct {
 	// Call, unless zero, is a hash that only the attempts of one SDK call share. AttemptNumber counts them from 1.
 	Call          uint64
 	AttemptNumber uint16
+	// UniqueCall, unless zero, is such a hash of an ID that the client never reuses. See indexcmd.Command.UniqueCall.
+	UniqueCall uint64
+	// HasCorrectedDate means that the client numbers its retries, and may set its clock by the Date header of each
+	// response. That header has whole seconds, so SignedAt is up to twice signingResolution old.
+	HasCorrectedDate bool
 }
 
 // SignedRequester adds a Signing to the timing of a Requester.
@@ -37,42 +50,65 @@ func (r SignedRequester) GetTiming() RequestTiming {
 	return timing
 }
 
-// describeAttempt returns nil if the attempt rule (invariant I6) cannot apply to pending.
-func (c *Core) describeAttempt(pending *Proposal) *indexcmd.Attempt {
+// describeAttempt sets the fields of the attempt rule (invariant I6) in command, which is a copy of pending's.
+func (c *Core) describeAttempt(command *indexcmd.Command, pending *Proposal, known *indexquery.State) {
 	signing := pending.timing.Signing
 	if signing.SignedAt.IsZero() || !pending.hasDeadline() {
-		return nil
+		return
 	}
-	changedScopes := arrivals.AppendChangedScopes(nil, &pending.command)
-	attempt := &indexcmd.Attempt{
-		Scopes: restrictScopes(changedScopes, signing.Signer), SignedAt: uint32(signing.SignedAt.Unix()),
-		Fingerprint: computeFingerprint(&pending.command), Lateness: c.measureLateness(pending),
-	}
-	if len(changedScopes) == 0 && attempt.Lateness == nil {
-		return nil
-	}
-	// The commands of one request, such as DeleteObjects, are retried separately.
+	attempt := &indexcmd.Attempt{SignedAt: uint32(signing.SignedAt.Unix())}
+	changedScopes := arrivals.AppendChangedScopes(nil, command, arrivals.NoAlias)
 	if len(changedScopes) > 0 && signing.Call != 0 {
 		attempt.Call, attempt.Number = signing.Call^uint64(changedScopes[0]), signing.AttemptNumber
 	}
-	return attempt
+	lateness, body := c.measureLateness(pending, known)
+	if len(changedScopes) == 0 && lateness == nil {
+		return
+	}
+	// A held request can reach a new bucket with the same name, so changes are recorded under that name.
+	alias := arrivals.NoAlias
+	if known.Format >= model.Format6 {
+		alias = arrivals.ComputeBucketAlias(pending.timing.BucketName)
+		changedScopes = arrivals.AppendChangedScopes(changedScopes[:0], command, alias)
+	}
+	attempt.Scopes, attempt.Fingerprint = restrictScopes(changedScopes, signing.Signer), computeFingerprint(command)
+	if attempt.Lateness = lateness; lateness != nil {
+		// The changes before model.Format6 are recorded under the bucket's ID.
+		scopes := append(pending.listOverwrittenScopes(alias), pending.listOverwrittenScopes(arrivals.NoAlias)...)
+		slices.Sort(scopes)
+		lateness.Scopes = restrictScopes(slices.Compact(scopes), signing.Signer)
+	}
+	command.Attempt, command.SlowBody = attempt, body
+	if attempt.Call != 0 && known.Format >= model.Format6 {
+		command.UniqueCall = signing.UniqueCall
+	}
 }
 
-// measureLateness returns nil for a request that arrived on time by this host's clock.
-func (c *Core) measureLateness(pending *Proposal) *indexcmd.Lateness {
-	signing := pending.timing.Signing
+// measureLateness returns nil for a request that arrived on time by this host's clock. It sets no scopes.
+func (c *Core) measureLateness(pending *Proposal, known *indexquery.State) (*indexcmd.Lateness, *indexcmd.SlowBody) {
+	timing := &pending.timing
 	age := c.environment.ReadMonotonicClock().Sub(pending.arrivedAt)
-	lag := c.environment.ReadWallClock().Add(-age).Sub(signing.SignedAt)
-	if lag >= 0 && lag < signingResolution+MaxUndetectedDelay {
-		return nil
+	headerLag := c.environment.ReadWallClock().Add(-age).Sub(timing.Signing.SignedAt)
+	isHeaderOnTime := headerLag >= 0 && headerLag < maxPromptLag
+	// The arrival of later bytes does not show that the client still waits, because a proxy may have held them.
+	waitedUntil := selectLater(pending.arrivedAt, timing.SendingAt).Add(MaxUndetectedDelay)
+	isBodyLate := timing.DelayStart.After(waitedUntil) && known.Format >= model.Format6 &&
+		(!isHeaderOnTime || headerLag+timing.DelayStart.Sub(pending.arrivedAt) >= maxPromptLag)
+	if isHeaderOnTime && !isBodyLate {
+		return nil, nil
 	}
-	// The client waits at least while it sends, and for MaxUndetectedDelay afterwards.
-	wait := max(MaxUndetectedDelay, pending.getDeadline().Sub(pending.arrivedAt))
-	return &indexcmd.Lateness{
-		Scopes:             restrictScopes(pending.listOverwrittenScopes(), signing.Signer),
-		LastConcurrentDate: uint32(signing.SignedAt.Add(signingResolution + wait).Unix()),
+	lateness := &indexcmd.Lateness{
+		LastConcurrentDate: uint32(timing.Signing.SignedAt.Add(signingResolution + waitedUntil.Sub(pending.arrivedAt)).Unix()),
 		MinRetryAge:        (age + MaxUndetectedDelay).Milliseconds(),
 	}
+	if timing.Signing.HasCorrectedDate && headerLag >= 0 && headerLag < maxPromptLag+signingResolution {
+		// An identical command before the header may be an earlier call. A retry would have a higher number.
+		lateness.MinRetryAge = math.MaxInt32
+	}
+	if !isBodyLate {
+		return lateness, nil
+	}
+	return lateness, &indexcmd.SlowBody{StartIndex: c.findKnownIndex(waitedUntil, known), IsHeaderOnTime: isHeaderOnTime}
 }
 
 func restrictScopes(scopes []arrivals.Scope, signer uint64) []uint64 {

@@ -146,7 +146,7 @@ func (c *Core) buildBatch(batch *CommitBatch, proposals []*Proposal, known *inde
 	}
 	for position, pending := range proposals {
 		built.Commands = append(built.Commands, pending.command)
-		built.Commands[position].Attempt = c.describeAttempt(pending)
+		c.describeAttempt(&built.Commands[position], pending, known)
 		if pending.isDelayed {
 			built.DelayedKnownIndexes[position] = pending.knownIndex
 		}

@@ -103,6 +103,14 @@ func (h *indexHistory) findPosition(instant time.Time) logPosition {
 	return logPosition{}
 }
 
+// findKnownIndex returns the log index that was known at instant, or zero if that is not in the lineage of newest.
+func (c *Core) findKnownIndex(instant time.Time, newest *indexquery.State) model.LogIndex {
+	if known := c.history.findPosition(instant); known.lineage == newest.Lineage {
+		return min(known.index, newest.Index)
+	}
+	return 0
+}
+
 // writeSpan says that all changes to a part, or to a key and its bucket, after log index from, up to and including
 // to, were made by requests that had arrived by lastArrival.
 type writeSpan struct {

@@ -22,14 +22,14 @@ func (c *Core) DescribeTiming(batch *CommitBatch) *arrivals.Timing {
 	timing := &arrivals.Timing{Arrivals: make([]arrivals.Arrival, 0, len(batch.sent))}
 	var scopes []arrivals.Scope
 	for position, pending := range batch.sent {
-		scopes = arrivals.AppendChangedScopes(scopes[:0], &pending.command)
+		scopes = arrivals.AppendChangedScopes(scopes[:0], &pending.command, arrivals.NoAlias)
 		for _, scope := range scopes {
 			timing.Arrivals = append(timing.Arrivals, arrivals.Arrival{Scope: scope, Age: now.Sub(pending.arrivedAt)})
 		}
 		addSigningDates(timing, position, batch.built.Commands[position].Attempt, batch.needsSignedChanges)
 		if reading := pending.conflictReading; reading != nil {
 			timing.Claims = append(timing.Claims, arrivals.Claim{
-				Position: position, Scopes: pending.listOverwrittenScopes(),
+				Position: position, Scopes: pending.listOverwrittenScopes(arrivals.NoAlias),
 				Cutoff: reading.leaderTime.AddLowerBound(pending.cutoff.Sub(reading.receivedAt)),
 			})
 		}
@@ -38,8 +38,8 @@ func (c *Core) DescribeTiming(batch *CommitBatch) *arrivals.Timing {
 }
 
 // listOverwrittenScopes returns the scopes in which the command can undo a change, or none if some are unknown.
-func (p *Proposal) listOverwrittenScopes() []arrivals.Scope {
-	scopes := arrivals.AppendOverwrittenScopes(nil, &p.command)
+func (p *Proposal) listOverwrittenScopes(alias arrivals.BucketAlias) []arrivals.Scope {
+	scopes := arrivals.AppendOverwrittenScopes(nil, &p.command, alias)
 	if (len(scopes) == 0 && p.command.CreateUpload == nil) || p.timing.BucketName == "" {
 		return scopes
 	}

@@ -18,7 +18,10 @@ type RequestTiming struct {
 	// DelayStart is the earliest time from which the client may have waited for the store: the end
 	// of the request, or earlier if the gateway left its bytes unread.
 	DelayStart time.Time
-	Signing    Signing
+	// SendingAt, if it follows ArrivedAt, is a time at which the client was certainly still sending, because more
+	// bytes followed than buffers hold.
+	SendingAt time.Time
+	Signing   Signing
 	// ConnectionID, unless zero, is shared by the requests of one connection, which are served in their order.
 	ConnectionID uint64
 	// BucketName is the bucket in the request's URL. Its commands have the ID that the name had after any delay.

@@ -144,6 +144,7 @@ func (h *Handler) ServeRequest(writer http.ResponseWriter, httpRequest *http.Req
 	err = h.serveRequest(r)
 	if err != nil {
 		r.chargeUnverified(err)
+		err = h.recordFailedRetry(r, err)
 		h.writeError(r, err)
 	}
 }

@@ -142,3 +142,31 @@ func TestLateCommandsHaveEqualResultsWithEachPrefetchAndGroupSize(t *testing.T) 
 		f.replayWithFaults(replayVariants[name])
 	}
 }
+
+func TestRetryWithoutACommandRefusesOnlyEarlierAttempts(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	for _, number := range []uint16{3, 2} {
+		f.requireCommit(indexcmd.Command{RecordRetry: &indexcmd.RecordRetry{UniqueCall: testCall, Number: number}})
+	}
+	f.restart()
+	buildAttempt := func(number uint16) indexcmd.Command {
+		command := withAttempt(f.buildPut(bucket, "photo"), indexcmd.Attempt{SignedAt: 10, Call: 1, Number: number})
+		command.UniqueCall = testCall
+		return command
+	}
+	f.requireRejection(model.CodeUnavailable, buildAttempt(2))
+	f.requireCommit(buildAttempt(3))
+}
+
+func TestRetryOfFormat5RefusesAnAttemptOfFormat6(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithFormat(t, 1, model.Format5)
+	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	f.requireCommit(withAttempt(f.buildPut(bucket, "photo"), indexcmd.Attempt{SignedAt: 10, Call: testCall, Number: 2}))
+	f.requireCommit(indexcmd.Command{UpgradeFormat: model.Format6})
+	held := withAttempt(f.buildPut(bucket, "photo"), indexcmd.Attempt{SignedAt: 10, Call: testCall, Number: 1})
+	held.UniqueCall = testCall + 1
+	f.requireRejection(model.CodeUnavailable, held)
+}

@@ -156,3 +156,26 @@ func TestConflictingWriteFailsOnlyByItsCondition(t *testing.T) {
 	f.requireCommit(buildDelete(bucket, "photo", model.LatestVersion))
 	require.Equal(t, model.CodeConflict, getCode(f.commitKnowing(knownIndex, put).Error))
 }
+
+func TestPutPrecedesAWriteThatFollowsAnEdit(t *testing.T) {
+	t.Parallel()
+	for _, versioning := range []model.Versioning{model.VersioningOff, model.VersioningSuspended} {
+		p := beginEditedPut(t, versioning)
+		p.requireCommit(p.buildTagEdit())
+		version := p.putVersion(indexcmd.Condition{})
+		p.requirePut()
+		require.Equal(t, version, p.resolveObject("photos", "video", model.LatestVersion).Version)
+	}
+}
+
+func TestPutPrecedesAWriteThatFollowsAnEditAndARestart(t *testing.T) {
+	t.Parallel()
+	p := &overtakenPut{fixture: newFixture(t, 1)}
+	p.bucket = p.createBucket(model.Bucket{Name: "photos"})
+	p.putVersion(indexcmd.Condition{})
+	p.beginUpload()
+	p.removeTags()
+	p.restart()
+	p.putVersion(indexcmd.Condition{})
+	p.requirePut()
+}

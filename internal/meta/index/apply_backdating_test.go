@@ -118,9 +118,16 @@ func TestPutIsNotBackdatedIfNoOrderExplainsIt(t *testing.T) {
 	t.Parallel()
 	always, ifPresent := indexcmd.Condition{}, indexcmd.Condition{IfMatch: "*"}
 	for name, prepare := range map[string]func(*overtakenPut){
-		"no later change":    func(*overtakenPut) {},
-		"earlier delete":     func(p *overtakenPut) { p.deleteVersion(model.LatestVersion, always); p.beginUpload() },
-		"tags":               func(p *overtakenPut) { p.removeTags(); p.putVersion(always) },
+		"no later change": func(*overtakenPut) {},
+		"earlier delete":  func(p *overtakenPut) { p.deleteVersion(model.LatestVersion, always); p.beginUpload() },
+		"tags that were read": func(p *overtakenPut) {
+			p.removeTags()
+			query := indexquery.ResolveQuery{Bucket: "photos", Key: "video"}
+			for _, upload := range p.query(indexquery.Query{Resolve: &query}).OvertakenUploads {
+				p.requireCommit(indexcmd.Command{ForbidBackdating: &upload})
+			}
+			p.putVersion(always)
+		},
 		"conditional put":    func(p *overtakenPut) { p.putVersion(ifPresent) },
 		"conditional delete": func(p *overtakenPut) { p.deleteVersion(model.LatestVersion, ifPresent) },
 		"expiry":             func(p *overtakenPut) { p.expireVersion(model.LatestVersion, p.GetState().Index) },

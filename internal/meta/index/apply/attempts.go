@@ -12,13 +12,15 @@ import (
 // The attempt rule (invariant I6). A request that has waited in a proxy or in the network looks new at its
 // gateway. But its client has signed it, and may have numbered it. It is refused if that client has moved on:
 //
-//  1. A higher attempt of the same SDK call has been applied. No clock takes part.
+//  1. A higher attempt of the same SDK call has arrived, whatever its result. No clock takes part, unless the
+//     client reuses the IDs of its calls, as a mirror does.
 //  2. The client has changed the target with a request that it signed after it can have given up this one.
 //  3. The client has committed an identical command that it signed no earlier, the target has changed since, and
 //     this one has arrived too long after it for a prompt request. That was the retry of a client that numbers none.
 //
 // Only the dates of one client are compared, so its clock may be wrong. Cases 2 and 3 apply only to a command
-// with an indexcmd.Lateness, so another host with a fast clock behind the same address cannot cause them.
+// with an indexcmd.Lateness, so another host with a fast clock behind the same address cannot cause them. If only
+// the body is late, they apply to the changes that followed the header.
 //
 // Example: a client signs a PUT at second 10, gives up, and signs it again at second 11. Somebody deletes the
 // key, and a proxy then delivers the first PUT. Case 1 or 3 refuses it. With a retry at second 12, case 2 does too.
@@ -32,10 +34,13 @@ func (t *Transaction) applyAttempt(command *indexcmd.Command) (result indexcmd.C
 	if attempt == nil || t.Format < model.Format5 {
 		return t.applyCommand(command)
 	}
-	if err := t.rankAmongRetries(attempt); err != nil {
+	if t.Format < model.Format6 {
+		command.UniqueCall, command.SlowBody = 0, nil
+	}
+	if err := t.rankAmongRetries(attempt, command.UniqueCall); err != nil {
 		return result, err
 	}
-	retryIndex, err := t.findIdenticalRetry(attempt)
+	retryIndex, err := t.findIdenticalRetry(attempt, command.SlowBody)
 	if err != nil {
 		return result, err
 	}
@@ -60,26 +65,48 @@ func (t *Transaction) GetAttemptPeriods() (previous, current uint64) {
 }
 
 // rankAmongRetries applies case 1. It records a retry whatever its result, since the earlier attempts are abandoned.
-func (t *Transaction) rankAmongRetries(attempt *indexcmd.Attempt) error {
-	if attempt.Call == 0 {
-		return nil
-	}
-	previous, current := t.GetAttemptPeriods()
-	if current < uint64(t.retryExpiries[attempt.Call%retrySlotCount]) {
-		for period := previous; period <= current; period++ {
-			// A client that reuses the ID of a call signs its next request later.
-			retry := t.ReadRetry(period, attempt.Call)
-			if retry.Number > attempt.Number && retry.SignedAt >= attempt.SignedAt {
-				return indexcmd.ErrSuperseded
-			}
+func (t *Transaction) rankAmongRetries(attempt *indexcmd.Attempt, uniqueCall uint64) error {
+	for _, call := range [...]uint64{attempt.Call, uniqueCall} {
+		if retry := t.findRetry(call, attempt.SignedAt); retry.Number > attempt.Number {
+			return indexcmd.ErrSuperseded
 		}
 	}
-	if attempt.Number > 1 {
-		retry := rows.Retry{Number: attempt.Number, SignedAt: attempt.SignedAt}
-		t.setRow(rows.TableRetry.EncodeNumbers(current, attempt.Call), retry.Encode())
-		t.cacheRetry(current, attempt.Call)
+	switch {
+	case attempt.Number <= 1:
+	case uniqueCall != 0:
+		t.recordUniqueRetry(uniqueCall, attempt.Number)
+	case attempt.Call != 0:
+		t.recordRetry(attempt.Call, rows.Retry{Number: attempt.Number, SignedAt: attempt.SignedAt})
 	}
 	return nil
+}
+
+// findRetry returns the highest attempt of call that was signed no earlier than signedAt, or the zero value.
+// A client that reuses the ID of a call signs its next request later.
+func (t *Transaction) findRetry(call uint64, signedAt uint32) (highest rows.Retry) {
+	previous, current := t.GetAttemptPeriods()
+	if call == 0 || current >= uint64(t.retryExpiries[call%retrySlotCount]) {
+		return highest
+	}
+	for period := previous; period <= current; period++ {
+		if retry := t.ReadRetry(period, call); retry.Number > highest.Number && retry.SignedAt >= signedAt {
+			highest = retry
+		}
+	}
+	return highest
+}
+
+// recordUniqueRetry stores the highest date, because an SDK's correction of its clock can give a retry an earlier one.
+func (t *Transaction) recordUniqueRetry(call uint64, number uint16) {
+	if number > t.findRetry(call, 0).Number {
+		t.recordRetry(call, rows.Retry{Number: number, SignedAt: math.MaxUint32})
+	}
+}
+
+func (t *Transaction) recordRetry(call uint64, retry rows.Retry) {
+	_, period := t.GetAttemptPeriods()
+	t.setRow(rows.TableRetry.EncodeNumbers(period, call), retry.Encode())
+	t.cacheRetry(period, call)
 }
 
 // cacheRetry takes periods that never decrease.
@@ -88,13 +115,19 @@ func (c *Caches) cacheRetry(period, call uint64) {
 }
 
 // findIdenticalRetry applies case 2, and returns the log index of the first retry of case 3, or zero.
-func (t *Transaction) findIdenticalRetry(attempt *indexcmd.Attempt) (retryIndex model.LogIndex, _ error) {
+// body may be nil.
+func (t *Transaction) findIdenticalRetry(
+	attempt *indexcmd.Attempt, body *indexcmd.SlowBody,
+) (retryIndex model.LogIndex, _ error) {
 	lateness := attempt.Lateness
 	if lateness == nil {
 		return 0, nil
 	}
+	isHeaderLate := body == nil || !body.IsHeaderOnTime
+	followsHeader := func(change rows.SignedChange) bool { return body != nil && change.Index > body.StartIndex }
 	considerRetry := func(change rows.SignedChange, minAge int64) {
-		isRetry := change.Index != 0 && change.Fingerprint == attempt.Fingerprint && t.batch.time-change.Time >= minAge
+		mayFollow := followsHeader(change) || (isHeaderLate && t.batch.time-change.Time >= minAge)
+		isRetry := change.Index != 0 && change.Fingerprint == attempt.Fingerprint && mayFollow
 		if isRetry && (retryIndex == 0 || change.Index < retryIndex) {
 			retryIndex = change.Index
 		}
@@ -109,7 +142,7 @@ func (t *Transaction) findIdenticalRetry(attempt *indexcmd.Attempt) (retryIndex 
 			// With an equal date, this request may have been signed almost a second later.
 			considerRetry(t.ReadSignedChange(period, scope, own), lateness.MinRetryAge+time.Second.Milliseconds())
 			for change := range t.ScanSignedChanges(period, scope, attempt.SignedAt) {
-				if change.SignedAt > lateness.LastConcurrentDate {
+				if change.SignedAt > lateness.LastConcurrentDate && (isHeaderLate || followsHeader(change)) {
 					return 0, indexcmd.ErrSuperseded
 				}
 				considerRetry(change, lateness.MinRetryAge)

@@ -28,9 +28,13 @@ func encodeBackdatableKey(upload indexcmd.UploadRef) []byte {
 	return rows.TableBackdatable.EncodeSuffixedKey(upload.Target, uint64(upload.ID))
 }
 
-func (t *Transaction) allowBackdating(upload indexcmd.UploadRef) {
-	t.setRow(encodeBackdatableKey(upload), rows.Backdatable{CreatedIndex: t.batch.index}.Encode())
-	t.backdatableUploads[upload.Target] = append(t.backdatableUploads[upload.Target], upload.ID)
+// allowBackdating keeps the cache in the order in which a restart loads it.
+func (t *Transaction) allowBackdating(upload indexcmd.UploadRef, createdIndex model.LogIndex) {
+	t.setRow(encodeBackdatableKey(upload), rows.Backdatable{CreatedIndex: createdIndex}.Encode())
+	ids := t.backdatableUploads[upload.Target]
+	if index, isCached := slices.BinarySearch(ids, upload.ID); !isCached {
+		t.backdatableUploads[upload.Target] = slices.Insert(ids, index, upload.ID)
+	}
 }
 
 func (t *Transaction) deleteBackdatable(upload indexcmd.UploadRef) {
@@ -90,6 +94,14 @@ func (t *Transaction) recordCondition(key keyState, condition indexcmd.Condition
 // first one, because the upload's ID is its position. Otherwise each change replaces the one before.
 func (t *Transaction) recordOvertaking(key keyState) {
 	keepsVersions := key.bucket.Versioning == model.VersioningEnabled
+	// An upload that could still precede the edits of the current version can also precede the change that destroys it.
+	if t.Format >= model.Format6 && key.replacesNullVersion() && !t.batch.command.IsBackdated {
+		for _, edits := range key.overtakingEdits {
+			if _, err := t.findActiveUpload(edits.Upload); err == nil {
+				t.allowBackdating(edits.Upload, edits.CreatedIndex)
+			}
+		}
+	}
 	for _, id := range t.backdatableUploads[key.ObjectKey] {
 		rowKey := encodeBackdatableKey(indexcmd.UploadRef{Target: key.ObjectKey, ID: id})
 		row := t.ReadBackdatable(rowKey)

@@ -269,6 +269,8 @@ func (t *Transaction) applyCommand(command *indexcmd.Command) (result indexcmd.C
 		err = t.abortUpload(*command.AbortUpload)
 	case command.ForbidBackdating != nil && t.Format >= model.Format3:
 		err = t.forbidBackdating(*command.ForbidBackdating)
+	case command.RecordRetry != nil && t.Format >= model.Format6:
+		t.recordUniqueRetry(command.RecordRetry.UniqueCall, command.RecordRetry.Number)
 	case command.CreateBucket != nil:
 		err = t.createBucket(*command.CreateBucket)
 	case command.UpdateBucket != nil:

@@ -60,7 +60,7 @@ func (t *Transaction) createUpload(command *indexcmd.CreateUpload) (result index
 	if !upload.IsInternal {
 		t.recordUploadChange(uploadScope{bucket: command.Bucket})
 	} else if t.Format >= model.Format3 {
-		t.allowBackdating(row.GetRef())
+		t.allowBackdating(row.GetRef(), t.batch.index)
 	}
 	return indexcmd.CommandResult{Upload: upload.ID}, nil
 }
