@@ -73,7 +73,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	gate, client := s.readGate, metaclient.NoRequester
 	var write proxy.Write
 	if !isRead {
-		socket.requester = s.newRequester(socket, startedAt)
+		socket.requester = s.newRequester(writer, socket, startedAt)
 		gate, client = s.writeGate, socket.requester
 		write = proxy.Write{Writer: writer, Request: request, Socket: socket, Client: socket.requester}
 		s.confirmations.PrepareRefusal(write)

@@ -109,6 +109,11 @@ func (s *clientSocket) beginReceiving() error {
 		if err == nil {
 			s.descriptor = descriptor
 			s.receive.beginConnection(now, &info)
+			// The handshake's last ACK may have been lost with the request. It is the only sample of the round trip.
+			s.lastSentAt = s.receive.getSendingAt() - time.Duration(info.Rtt)*time.Microsecond
+			if info.Total_retrans > 0 {
+				s.lastSentAt -= maxHandshakeTime
+			}
 		}
 		return err
 	})

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,11 @@ var lastConnectionID atomic.Uint64
 type requester struct {
 	server *server
 	socket *clientSocket
+	writer http.ResponseWriter
+	// silentSince precedes the sending of the request, unless that was pipelined. isProven means that a round trip
+	// follows the request's end: a probe, or the confirmation by nginx.
+	silentSince uptime
+	isProven    atomic.Bool
 	// The request's header arrived between earliestArrival and arrivedAt.
 	earliestArrival, arrivedAt uptime
 	// readMarks has the start of the read that passed each multiple of readMarkBytes.
@@ -40,7 +46,7 @@ type requester struct {
 }
 
 // newRequester is called when the header of a request has been read, at startedAt.
-func (s *server) newRequester(client *clientSocket, startedAt uptime) *requester {
+func (s *server) newRequester(writer http.ResponseWriter, client *clientSocket, startedAt uptime) *requester {
 	s.suspensions.detectSuspension(startedAt)
 	if client.connectionID == 0 {
 		client.connectionID = lastConnectionID.Add(1)
@@ -50,10 +56,11 @@ func (s *server) newRequester(client *clientSocket, startedAt uptime) *requester
 		age = max(0, time.Duration(info.Last_data_recv)*time.Millisecond-maxKernelTick)
 	}
 	created := &requester{
-		server: s, socket: client,
+		server: s, socket: client, writer: writer, silentSince: client.lastSentAt,
 		earliestArrival: client.receive.getSendingAt(), arrivedAt: s.clock.getUptime() - age,
 	}
 	created.watchedSocket.Store(client)
+	created.isProven.Store(client.request.Header[proxy.ConfirmUploadHeader] != nil)
 	return created
 }
 
@@ -84,7 +91,12 @@ func (r *requester) GetTiming() metaclient.RequestTiming {
 	if final := r.finalSendingAt.Load(); final != nil {
 		sendingAt = *final
 	}
+	var silence *metaclient.Silence
+	if sendingAt-r.silentSince > metaclient.MaxUndetectedDelay && !r.isProven.Load() {
+		silence = &metaclient.Silence{Start: origin.Add(r.silentSince), Probe: r.probeClient}
+	}
 	return metaclient.RequestTiming{
+		Silence:      silence,
 		ArrivedAt:    origin.Add(r.arrivedAt),
 		DelayStart:   origin.Add(max(sendingAt, uptime(r.sendingAt.Load()))),
 		SendingAt:    origin.Add(uptime(r.sendingAt.Load())),

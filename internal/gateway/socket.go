@@ -35,6 +35,9 @@ type clientSocket struct {
 	byteWait   byteWait
 	// connectionID is zero until the first mutation.
 	connectionID uint64
+	// lastSentAt precedes the gateway's last bytes, or else its SYN-ACK. The kernel's own record moves with each
+	// retransmission.
+	lastSentAt uptime
 	// ctx is the parent of the requests' context. It has no parent itself, so that connections share no lock.
 	ctx            context.Context
 	cancelRequests context.CancelFunc
@@ -146,6 +149,7 @@ func (s *clientSocket) sendBytes(data []byte) (sentSize int, err error) {
 	for sentSize < len(data) && err == nil && s.spooled == nil {
 		var count int
 		startedAt := s.table.clock.getUptime()
+		s.lastSentAt = startedAt
 		s.writeWait.beginWait(startedAt)
 		count, err = s.Conn.Write(data[sentSize:min(len(data), sentSize+spool.ProgressSize)])
 		endedAt := s.table.clock.getUptime()

@@ -57,7 +57,8 @@ type Batch struct {
 	// delayed for so long that their clients may have left unnoticed. It needs model.Format2.
 	DelayedKnownIndexes map[int]model.LogIndex `cbor:"11,keyasint,omitempty"`
 	// DeadlineIndexes has the log index that was known at the deadline of a delayed command, if its entry in
-	// DelayedKnownIndexes was raised past the changes of earlier requests. It needs model.Format4.
+	// DelayedKnownIndexes was raised past the changes of earlier requests, or lowered for a silent connection.
+	// It needs model.Format4.
 	DeadlineIndexes map[int]model.LogIndex `cbor:"260,keyasint,omitempty"`
 	// Stamp is added by the leader. It sets the timestamps from model.Format5.
 	Stamp *Stamp `cbor:"580,keyasint,omitempty"`

@@ -67,7 +67,21 @@ func (c *Client) CommitAllFor(
 		}
 		return requester.CheckConnected()
 	}
-	proposals, err := c.QueueCommands(commands, requester.GetTiming(), checkClient)
+	timing := requester.GetTiming()
+	results, err := c.awaitResults(ctx, commands, timing, checkClient)
+	if err == nil && timing.Silence != nil {
+		err = c.repeatAfterProbe(ctx, commands, results, timing, checkClient)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+func (c *Client) awaitResults(
+	ctx context.Context, commands []indexcmd.Command, timing RequestTiming, checkClient func() error,
+) ([]indexcmd.CommandResult, error) {
+	proposals, err := c.QueueCommands(commands, timing, checkClient)
 	if err != nil {
 		return nil, err
 	}

@@ -105,6 +105,8 @@ func (c *Core) completeProposals(
 			pending.complete(outcome)
 		case outcome.Error == nil || outcome.Error.Code != model.CodeConflict:
 			pending.complete(outcome)
+		case pending.needsProbe():
+			pending.complete(indexcmd.CommandResult{Error: errNeedsProbe})
 		case pending.recordConflict(reading), pending.startBackdating():
 			c.conflicts.Inc()
 			retries = append(retries, pending)
@@ -128,13 +130,16 @@ func (c *Core) dropAbandonedProposals(proposals []*Proposal, newest *indexquery.
 			err = c.assignKnownIndex(pending, newest, now)
 		}
 		if err != nil {
-			dropped := model.Errorf(model.CodeUnavailable, "the request was dropped before its commit: %v", err)
-			pending.complete(indexcmd.CommandResult{Error: dropped})
+			pending.complete(indexcmd.CommandResult{Error: newDroppedError(err)})
 			continue
 		}
 		remaining = append(remaining, pending)
 	}
 	return remaining
+}
+
+func newDroppedError(cause error) *model.Error {
+	return model.Errorf(model.CodeUnavailable, "the request was dropped before its commit: %v", cause)
 }
 
 func (c *Core) buildBatch(batch *CommitBatch, proposals []*Proposal, known *indexquery.State) *indexcmd.Batch {
@@ -147,10 +152,15 @@ func (c *Core) buildBatch(batch *CommitBatch, proposals []*Proposal, known *inde
 	for position, pending := range proposals {
 		built.Commands = append(built.Commands, pending.command)
 		c.describeAttempt(&built.Commands[position], pending, known)
-		if pending.isDelayed {
+		hasDeadlineIndex := pending.isDelayed && pending.deadlineIndex < pending.knownIndex
+		if pending.needsProbe() {
+			c.lowerKnownIndex(pending, known)
+			hasDeadlineIndex = pending.deadlineIndex != pending.knownIndex
+		}
+		if pending.isDelayed || pending.knownIndex < known.Index {
 			built.DelayedKnownIndexes[position] = pending.knownIndex
 		}
-		if pending.isDelayed && pending.deadlineIndex < pending.knownIndex {
+		if hasDeadlineIndex {
 			if built.DeadlineIndexes == nil {
 				built.DeadlineIndexes = map[int]model.LogIndex{}
 			}

@@ -22,6 +22,8 @@ type RequestTiming struct {
 	// bytes followed than buffers hold.
 	SendingAt time.Time
 	Signing   Signing
+	// Silence is nil if the request followed the gateway's last bytes within MaxUndetectedDelay, or after a probe.
+	Silence *Silence
 	// ConnectionID, unless zero, is shared by the requests of one connection, which are served in their order.
 	ConnectionID uint64
 	// BucketName is the bucket in the request's URL. Its commands have the ID that the name had after any delay.

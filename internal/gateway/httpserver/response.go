@@ -46,7 +46,9 @@ type exchangeState struct {
 	// pending is the start of a body of unknown length.
 	pending                            []byte
 	isHeaderSent, isChunked, isClosing bool
-	err                                error
+	// isFirstByteAhead means that SendFirstByte has sent the first byte of the next output.
+	isFirstByteAhead bool
+	err              error
 }
 
 // Summary describes a request and its response so far.
@@ -66,6 +68,15 @@ func Summarize(writer http.ResponseWriter) Summary {
 // SkipBody keeps the server from receiving and discarding a large request body after the response. A client that
 // does not wait for "100 Continue" can then send only what the socket buffers hold.
 func SkipBody(writer http.ResponseWriter) { writer.(*response).skipsBody = true }
+
+// SendFirstByte sends the byte with which every status line begins, so that the peer has new data to acknowledge.
+// The handler can still choose any response, which must not have begun.
+func SendFirstByte(writer http.ResponseWriter) {
+	if r := writer.(*response); !r.isFirstByteAhead {
+		r.sendBytes([]byte("H"))
+		r.isFirstByteAhead = true
+	}
+}
 
 // Field is a header field whose name is sent as it is.
 type Field struct{ Name, Value string }
@@ -234,6 +245,9 @@ func (r *response) sendBody(data []byte) {
 }
 
 func (r *response) sendBytes(data []byte) {
+	if r.isFirstByteAhead {
+		data, r.isFirstByteAhead = data[1:], false
+	}
 	if r.err == nil && len(data) > 0 {
 		_, r.err = r.connection.output.Write(data)
 	}
