@@ -87,15 +87,16 @@ The rule took the first address of `X-Forwarded-For` from any peer. A holder of 
 
 ## The three rules in full
 
-1. **The connection is closed.** The gateway drops the write. A client must therefore not half-close its connection.
+1. **The connection is closed.** The gateway drops the write. A client must therefore not half-close its connection. If the target changed while the connection was silent,
+   the gateway first [proves by a round trip](bugs/retransmitted-write.md) that it is open.
 2. **The store has delayed the write by more than 250 ms.** The write gets 503 if it would undo a request that arrived after those 250 ms and
    changed the same key, part or bucket setting, or deleted the bucket. The time in which the client is still sending does not count. A pause of the gateway counts,
    and so do the duration of a copy and the processing of an upload's last 80 MiB, which socket buffers can hold.
 3. **The signature shows that the client has sent a later request.** A client is an access key at one address, which is that of the connection or [a forwarded one](#whose-forwarded-address-counts).
    The write gets 503 in these cases:
-   - The client has changed the key with a request that it signed at least 2 s later.
-   - A later attempt of the same SDK call has arrived.
-   - An identical retry arrived over 1.25 s earlier, and the key has changed since.
+   - The client has changed the key with a request that it signed at least 2 s later, before the write's header or [during its body](bugs/held-body-revives-object.md).
+   - A later attempt of the same SDK call has arrived, even if it has failed with a status below 500 other than 403.
+   - An identical retry arrived over 1.25 s earlier or during the body, and the key has changed since. [Some SDKs](bugs/prompt-upload-counts-as-late.md) get a second more.
 
    Until an [upgrade](../docs/upgrade.md) has raised the format, only the first case applies, and a new metadata leader forgets the earlier signing times.
 
@@ -116,3 +117,19 @@ In each of these cases the gateway receives the same bytes as from a client that
 | A write waits for an election or for a reboot of the metadata hosts, and its key or bucket changed just before | Only a wall clock could order the two, and a wrong one would lose data. Writes that wait for a suspended gateway host always get 503 |
 | A connection pipelines writes until its receive window is full, and another one changes their key or bucket | The gateway cannot tell how long they have waited at the sender. Send one request at a time on a connection |
 | Hosts share an access key and an address, and their clocks differ by more than a second, or by 250 ms if both send the same write | The slower host's write after the other's looks like a delayed one. Synchronize the clocks, or give each host its own key |
+| A client changes a key while it still uploads to it, within the upload's last 80 MiB | A proxy may have held the rest of the body |
+
+## Requests that look the same
+
+In each pair, the gateway receives the same bytes at the same times. No rule can treat both rightly. `TestLateWriteMatrix` and `TestPromptWriteMatrix` run four models of clients
+with seven clock offsets at ten phases of the second. The IDs and numbers of boto3, the JavaScript SDK, rclone and mc were checked against the real programs.
+
+| Abandoned write | Live write | Choice |
+|---|---|---|
+| A proxy holds it, and another client changes the key, or it is presigned | It is sent after that change, with a slow clock or an old URL | Commit |
+| The host's clock is 5 s fast. A proxy holds a PUT for 5 s, past the client's DELETE | A client on that host sends the DELETE. Then its SDK or NTP corrects the clock, and it sends the PUT | Commit. The live PUT and each of its retries would otherwise fail until the DELETE's date, for up to 15 minutes |
+| A proxy holds a PUT for 4 s, past the client's DELETE | The host's clock is 4 s slow. After a corrected DELETE, a new process sends an uncorrected PUT | Refuse. A corrected retry passes |
+| The first attempt of rclone arrives 1.6 s after its date, behind its retry and a delete | rclone uploads, deletes and uploads the same bytes, with a corrected date | Refuse. The SDKs that number their retries commit |
+| A proxy holds the body while the client deletes the key | One thread uploads slowly while another deletes | Refuse |
+
+The hope had been to delete the identical retry and its fingerprint, for one comparison of dates. That widens 1.25 s to 2.25 s for rclone and mc too, so it would admit writes that are refused now.
