@@ -84,7 +84,8 @@ func TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient(t *testing.T) 
 		_, _ = io.WriteString(sender, "photo") // The response shows a failure.
 		sender.Close()
 	}()
-	require.Equal(t, http.StatusServiceUnavailable, sendRequest("gateway-2", http.MethodPut, "slow", client, signedAt, body))
+	require.Equal(t, http.StatusServiceUnavailable,
+		sendRequest("gateway-2", http.MethodPut, "slow", client, signedAt, body))
 }
 
 // holdingTransport fails the first request, and keeps it as a proxy can.

@@ -31,7 +31,7 @@ const (
 	kindBucketDeletion
 )
 
-// BucketAlias, unless it is NoAlias, stands for the ID of a command's bucket in each of its scopes.
+// BucketAlias stands for the ID of a command's bucket in each of its scopes, unless it is NoAlias.
 type BucketAlias uint64
 
 // NoAlias gives each creation of a bucket its own scopes.

@@ -97,8 +97,9 @@ func (c *Core) measureLateness(pending *Proposal, known *indexquery.State) (*ind
 	if isHeaderOnTime && !isBodyLate {
 		return nil, nil
 	}
+	wait := waitedUntil.Sub(pending.arrivedAt)
 	lateness := &indexcmd.Lateness{
-		LastConcurrentDate: uint32(timing.Signing.SignedAt.Add(signingResolution + waitedUntil.Sub(pending.arrivedAt)).Unix()),
+		LastConcurrentDate: uint32(timing.Signing.SignedAt.Add(signingResolution + wait).Unix()),
 		MinRetryAge:        (age + MaxUndetectedDelay).Milliseconds(),
 	}
 	if timing.Signing.HasCorrectedDate && headerLag >= 0 && headerLag < maxPromptLag+signingResolution {
@@ -108,7 +109,8 @@ func (c *Core) measureLateness(pending *Proposal, known *indexquery.State) (*ind
 	if !isBodyLate {
 		return lateness, nil
 	}
-	return lateness, &indexcmd.SlowBody{StartIndex: c.findKnownIndex(waitedUntil, known), IsHeaderOnTime: isHeaderOnTime}
+	startIndex := c.findKnownIndex(waitedUntil, known)
+	return lateness, &indexcmd.SlowBody{StartIndex: startIndex, IsHeaderOnTime: isHeaderOnTime}
 }
 
 func restrictScopes(scopes []arrivals.Scope, signer uint64) []uint64 {

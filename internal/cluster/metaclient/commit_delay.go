@@ -106,7 +106,7 @@ func (h *indexHistory) findPosition(instant time.Time) logPosition {
 // findKnownIndex returns the log index that was known at instant, or zero if that is not in the lineage of newest.
 func (c *Core) findKnownIndex(instant time.Time, newest *indexquery.State) model.LogIndex {
 	if known := c.history.findPosition(instant); known.lineage == newest.Lineage {
-		return min(known.index, newest.Index)
+		return min(newest.Index, known.index)
 	}
 	return 0
 }

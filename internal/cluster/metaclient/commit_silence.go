@@ -50,7 +50,7 @@ func (c *Client) repeatAfterProbe(
 	var positions []int
 	var repeated []indexcmd.Command
 	for position, result := range results {
-		if result.Error == errNeedsProbe { //nolint:errorlint // It is neither wrapped nor decoded.
+		if result.Error == errNeedsProbe {
 			positions, repeated = append(positions, position), append(repeated, commands[position])
 		}
 	}

@@ -28,7 +28,8 @@ func TestOnlyAChangeDuringTheSilenceCausesAProbe(t *testing.T) {
 			group := &fakeGroup{}
 			group.onCommit = func(_ context.Context, _ string, encoded []byte) (indexcmd.BatchResult, error) {
 				result := indexcmd.CommandResult{Version: 5}
-				if index, hasOwn := decodeBatch(t, encoded).DelayedKnownIndexes[0]; hasOwn && index < test.changedIndex {
+				index, hasOwn := decodeBatch(t, encoded).DelayedKnownIndexes[0]
+				if hasOwn && index < test.changedIndex {
 					result = indexcmd.CommandResult{Error: model.Errorf(model.CodeConflict, "the key changed")}
 				}
 				return newBatchResult(result), nil

@@ -57,7 +57,8 @@ func (h *Handler) recordFailedRetry(r *request, cause error) error {
 		return cause
 	}
 	// After 403 the earlier attempts are denied too, and that client must not fill the log.
-	if _, status := apierror.Classify(cause); status == http.StatusForbidden || status >= http.StatusInternalServerError {
+	_, status := apierror.Classify(cause)
+	if status == http.StatusForbidden || status >= http.StatusInternalServerError {
 		return cause
 	}
 	retry := indexcmd.RecordRetry{UniqueCall: signing.UniqueCall, Number: signing.AttemptNumber}

@@ -30,6 +30,10 @@ var clientModels = map[string]clientModel{
 	"mc":                {},
 }
 
+var clockOffsets = []time.Duration{
+	0, time.Second, -time.Second, 6 * time.Second, -6 * time.Second, 10 * time.Minute, -10 * time.Minute,
+}
+
 // matrixStore connects a gateway's commit logic to an index. Both use the fixture's clock.
 type matrixStore struct {
 	*fixture
@@ -79,7 +83,8 @@ func (c *matrixCase) signCall() metaclient.Signing {
 }
 
 func (c *matrixCase) signAttempt(call uint64, number uint16) metaclient.Signing {
-	signing := metaclient.Signing{Signer: c.signer, SignedAt: c.now.Add(c.clockOffset + c.correction).Truncate(time.Second)}
+	signedAt := c.now.Add(c.clockOffset + c.correction).Truncate(time.Second)
+	signing := metaclient.Signing{Signer: c.signer, SignedAt: signedAt}
 	if c.numbersRetries {
 		signing.Call, signing.UniqueCall, signing.AttemptNumber = call, ^call, number
 		signing.HasCorrectedDate = c.correctsDate
@@ -94,7 +99,9 @@ func (c *matrixCase) receiveResponse() {
 }
 
 // finishRequest commits a request whose last byte arrives now.
-func (c *matrixCase) finishRequest(command indexcmd.Command, signing metaclient.Signing, headerAt time.Time) *model.Error {
+func (c *matrixCase) finishRequest(
+	command indexcmd.Command, signing metaclient.Signing, headerAt time.Time,
+) *model.Error {
 	defer c.receiveResponse()
 	return c.commitRequest(command, metaclient.RequestTiming{
 		ArrivedAt: headerAt, DelayStart: c.now, Signing: signing, BucketName: c.bucketName,
@@ -140,10 +147,11 @@ func runMatrix(t *testing.T, run func(*matrixCase)) {
 			t.Parallel()
 			store := &matrixStore{fixture: newFixture(t, 1)}
 			store.core = metaclient.NewCore(metaclient.CoreConfig{Environment: store, Session: 1})
-			for _, offset := range []time.Duration{0, time.Second, -time.Second, 6 * time.Second, -6 * time.Second, 10 * time.Minute, -10 * time.Minute} {
+			for _, offset := range clockOffsets {
 				for phase := time.Duration(0); phase < time.Second; phase += 100 * time.Millisecond {
 					store.passTime(store.now.Truncate(time.Second).Add(time.Second + phase).Sub(store.now))
-					c := &matrixCase{matrixStore: store, clientModel: client, signer: store.random.Uint64(), clockOffset: offset}
+					c := &matrixCase{matrixStore: store, clientModel: client, clockOffset: offset}
+					c.signer = store.random.Uint64()
 					c.bucketName = fmt.Sprintf("offset%d-phase%d", offset.Milliseconds(), phase.Milliseconds())
 					c.bucket = c.createBucket(model.Bucket{Name: c.bucketName})
 					c.core.ObserveState(c.GetState())
@@ -223,7 +231,8 @@ func TestPromptWriteMatrix(t *testing.T) {
 					c.passTime(bodyDuration)
 					err := c.finishRequest(c.buildIdenticalPut(), signing, headerAt)
 					// A corrected date can be as old as that of a held attempt, and rclone has no numbers that decide.
-					if looksHeld := headerAt.Sub(signing.SignedAt) >= 1250*time.Millisecond; !looksHeld || !c.correctsDate || c.numbersRetries {
+					looksHeld := headerAt.Sub(signing.SignedAt) >= 1250*time.Millisecond
+					if !looksHeld || !c.correctsDate || c.numbersRetries {
 						require.Nil(c, err, c.bucketName)
 					}
 				})
