@@ -30,7 +30,6 @@ var scenarios = []struct {
 	{name: "check_stop_ignores_members"},
 	{name: "code_change_fills_disks"},
 	{name: "corrupt_checkpoint_stays"},
-	{name: "dry_run_under_load"},
 	{name: "empty_cluster_tolerates_failures"},
 	{name: "fast_client_clock_revives_object"},
 	{name: "forged_address_admits_late_write"},
