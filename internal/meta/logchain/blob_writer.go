@@ -74,6 +74,10 @@ func (w *blobWriter) Write(data []byte) (count int, err error) {
 		if err := w.ctx.Err(); err != nil {
 			return count, err
 		}
+		// A stream beyond one blob is probably long, and growing each buffer would copy it four times.
+		if w.pending == nil && len(w.list.Blobs) > 0 {
+			w.pending = make([]byte, 0, model.MaxContentSize)
+		}
 		size := min(len(data)-count, model.MaxContentSize-len(w.pending))
 		w.pending, count = append(w.pending, data[count:count+size]...), count+size
 		if len(w.pending) == model.MaxContentSize {

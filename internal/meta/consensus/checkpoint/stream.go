@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,7 +16,8 @@ import (
 	"photostore/internal/cluster/wire"
 )
 
-// Export writes a new checkpoint to writer as a tar stream. It verifies each file just before it reads it.
+// Export writes a new checkpoint to writer as a tar stream. It verifies each file shortly before it reads it, while it
+// writes the previous ones.
 func (s *Source) Export(ctx context.Context, verifier Verifier, writer io.Writer) (_ model.AppliedPosition, err error) {
 	created, err := s.Create(s.create)
 	if err != nil {
@@ -26,8 +28,18 @@ func (s *Source) Export(ctx context.Context, verifier Verifier, writer io.Writer
 		return s.Read(&wire.ReadCheckpointRequest{ID: created.ID, Name: name, Offset: offset, Length: length})
 	}
 	directory, stream := s.getDirectory(created.ID), tar.NewWriter(writer)
-	for _, file := range created.Files {
-		err := verifier.VerifyFile(ctx, s.fileSystem, s.fileSystem.PathJoin(directory, file.Name))
+	ctx, cancel := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
+	var verdicts []chan error
+	for index, file := range created.Files {
+		for len(verdicts) < min(index+verificationWorkerCount, len(created.Files)) {
+			path, verdict := s.fileSystem.PathJoin(directory, created.Files[len(verdicts)].Name), make(chan error, 1)
+			verdicts = append(verdicts, verdict)
+			workers.Go(func() { verdict <- verifier.VerifyFile(ctx, s.fileSystem, path) })
+		}
+		err := <-verdicts[index]
 		if err == nil {
 			err = stream.WriteHeader(&tar.Header{Name: file.Name, Size: file.Size})
 		}
