@@ -22,14 +22,29 @@ var (
 	// MethodDescribeRestore needs no group.
 	MethodDescribeRestore = rpc.Method[rpc.Empty, RestoreState]{Name: "raft.restore.describe"}
 	// MethodUploadCheckpoint makes a member store a current checkpoint on the data nodes, as the pending one.
+	// From model.Format6 on, leaders call MethodAwaitCheckpoint instead.
 	MethodUploadCheckpoint = rpc.Method[recoverylog.CheckpointID, recoverylog.CheckpointRef]{
 		Name: "index.checkpoint.upload", Lane: rpc.LaneBackground,
+	}
+	// MethodAwaitCheckpoint returns the outcome of a member's upload of the pending checkpoint, or model.CodeNotFound.
+	// The upload outlives the call, so a later leader can complete the checkpoint.
+	MethodAwaitCheckpoint = rpc.Method[AwaitCheckpointRequest, recoverylog.CheckpointRef]{
+		Name: "index.checkpoint.await", Lane: rpc.LaneBackground,
 	}
 	// MethodAnnounceDisk tells a member where a data node is, while no leader answers that node's heartbeats.
 	MethodAnnounceDisk = rpc.Method[DiskAnnouncement, rpc.Empty]{Name: "cluster.announce", Lane: rpc.LaneControl}
 	// MethodReadDataKeys returns the data keys that a disk holds under the cluster secret. It needs no registration.
 	MethodReadDataKeys = rpc.Method[SyncDataKeysRequest, []model.DataKey]{Name: "keys.read", Lane: rpc.LaneBackground}
 )
+
+// AwaitCheckpointRequest is the request of MethodAwaitCheckpoint.
+type AwaitCheckpointRequest struct {
+	ID recoverylog.CheckpointID `cbor:"1,keyasint"`
+	// StartsUpload makes a member that has no upload with this ID start one.
+	StartsUpload bool `cbor:"2,keyasint,omitempty"`
+	// MaxErasedUntil bounds recoverylog.CheckpointRef.ErasedUntil of the upload that this request starts.
+	MaxErasedUntil int64 `cbor:"3,keyasint,omitempty"`
+}
 
 // DiskAnnouncement lets a restore find the data nodes without a placement map.
 type DiskAnnouncement struct {

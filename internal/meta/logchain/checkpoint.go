@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
 	"photostore/internal/base/codec"
+	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
@@ -20,12 +22,33 @@ const (
 	maxUploadConcurrency = 8
 )
 
+// blobRetryTimeout bounds the attempts to store one blob. The member keeps unread files for five minutes.
+const blobRetryTimeout = 4 * time.Minute
+
+// retryingStore repeats a write after a transient error, as during an election. A blob whose commit had an unknown
+// outcome belongs to the checkpoint although no manifest names it, and is released with it.
+type retryingStore struct{ BlobStore }
+
+func (s retryingStore) WriteRecoveryBlob(
+	ctx context.Context, owner indexcmd.AddRecoveryBlob, content []byte,
+) (indexcmd.AddRecoveryBlob, error) {
+	var backoff wait.Backoff
+	for deadline := time.Now().Add(blobRetryTimeout); ; {
+		added, err := s.BlobStore.WriteRecoveryBlob(ctx, owner, content)
+		if !model.IsTransient(err) || time.Now().After(deadline) ||
+			wait.Sleep(ctx, backoff.Advance(tickInterval, maxRetryDelay)) != nil {
+			return added, err
+		}
+	}
+}
+
 // UploadCheckpoint stores the output of export, compressed, as the pending checkpoint id.
 func UploadCheckpoint(
 	ctx context.Context, store BlobStore, id recoverylog.CheckpointID, diskCount int,
 	export func(context.Context, io.Writer) (applied model.EntryID, _ error),
 ) (recoverylog.CheckpointRef, error) {
 	uploaded, owner := recoverylog.CheckpointRef{ID: id}, indexcmd.AddRecoveryBlob{Checkpoint: id}
+	store = retryingStore{store}
 	concurrency := min(1+diskCount/disksPerUpload, maxUploadConcurrency)
 	files, err := writeStream(ctx, store, owner, concurrency, func(w *blobWriter) (err error) {
 		compressor := s2.NewWriter(w, s2.WriterConcurrency(1))

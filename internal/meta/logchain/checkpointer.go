@@ -26,7 +26,11 @@ const (
 	maxReplayBytes = 48 << 30
 	// erasurePollInterval is how often the member that provides the checkpoints is asked for its passes of erasure.
 	erasurePollInterval = time.Second
+	// sourceTimeout exceeds the time that a new leader needs to hear from every member.
+	sourceTimeout = 10 * time.Second
 )
+
+var errSourceFailed = errors.New("it has failed during the upload")
 
 // checkpointer has a member upload each checkpoint.
 type checkpointer struct {
@@ -34,10 +38,15 @@ type checkpointer struct {
 	pausedUntil time.Time
 	// failedAddress is the member whose last upload failed.
 	failedAddress string
+	// abandonedID is a pending checkpoint that no healthy member uploads.
+	abandonedID recoverylog.CheckpointID
 }
 
 func (c *checkpointer) runStep(ctx context.Context) error {
 	chain := c.Index.GetRecoveryChain()
+	if chain.Pending != 0 && chain.Pending != c.abandonedID && c.Index.GetState().Format >= model.Format6 {
+		return c.resumeCheckpoint(ctx, chain.Pending)
+	}
 	start := max(chain.Start.Index, c.restartIndex.Load())
 	isUsable := chain.Complete.ID != 0 && chain.Complete.Applied.Index >= start
 	if start == 0 || (isUsable && time.Now().Before(c.pausedUntil)) {
@@ -59,7 +68,6 @@ func (c *checkpointer) runStep(ctx context.Context) error {
 		c.failedAddress = source.Address
 		return fmt.Errorf("metadata node %s: %w", source.Name, err)
 	}
-	wait.Notify(c.segmentWakeups)
 	return nil
 }
 
@@ -103,29 +111,86 @@ func (c *checkpointer) isOutdated(ctx context.Context, chain *recoverylog.Chain,
 }
 
 func (c *checkpointer) addCheckpoint(ctx context.Context, source statusapi.MetaNodeStatus) error {
-	id, coveredUntil := recoverylog.CheckpointID(model.DrawID()), c.coveredUntil.Load()
-	if err := c.commitStep(ctx, indexcmd.RecoveryLogStep{BeginCheckpoint: id}); err != nil {
+	// The segment that holds the checkpoint's last entry stays, with its earlier entries.
+	request := wire.AwaitCheckpointRequest{
+		ID: recoverylog.CheckpointID(model.DrawID()), StartsUpload: true, MaxErasedUntil: c.coveredUntil.Load(),
+	}
+	if err := c.commitStep(ctx, indexcmd.RecoveryLogStep{BeginCheckpoint: request.ID}); err != nil {
 		return err
 	}
-	// An upload can take hours, and a member whose disk hangs keeps its connections.
-	uploadCtx, cancel := context.WithCancelCause(ctx)
+	uploaded, err := c.awaitUpload(ctx, source, &request)
+	if errors.Is(err, errSourceFailed) {
+		c.abandonedID = request.ID
+	}
+	if err != nil {
+		return err
+	}
+	return c.completeCheckpoint(ctx, source, uploaded)
+}
+
+// resumeCheckpoint completes the pending checkpoint id if a member is uploading it, or has uploaded it. Otherwise it
+// abandons that checkpoint.
+func (c *checkpointer) resumeCheckpoint(ctx context.Context, id recoverylog.CheckpointID) error {
+	type outcome struct {
+		source   statusapi.MetaNodeStatus
+		uploaded *recoverylog.CheckpointRef
+		err      error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	members := c.ListMembers()
+	outcomes := make(chan outcome, len(members))
+	for _, member := range members {
+		go func() {
+			uploaded, err := c.awaitUpload(ctx, member, &wire.AwaitCheckpointRequest{ID: id})
+			outcomes <- outcome{member, uploaded, err}
+		}()
+	}
+	for range members {
+		if next := <-outcomes; next.err == nil {
+			return c.completeCheckpoint(ctx, next.source, next.uploaded)
+		}
+	}
+	c.abandonedID = id
+	return nil
+}
+
+// awaitUpload fails with errSourceFailed once source has been unhealthy for sourceTimeout, because a member whose disk
+// hangs keeps its connections.
+func (c *checkpointer) awaitUpload(
+	ctx context.Context, source statusapi.MetaNodeStatus, request *wire.AwaitCheckpointRequest,
+) (uploaded *recoverylog.CheckpointRef, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go wait.Repeat(uploadCtx, tickInterval, func() {
-		if !slices.ContainsFunc(c.ListMembers(),
+	healthyAt := time.Now()
+	go wait.Repeat(ctx, tickInterval, func() {
+		if slices.ContainsFunc(c.ListMembers(),
 			func(member statusapi.MetaNodeStatus) bool { return member.Name == source.Name && isHealthy(member) }) {
-			cancel(errors.New("it has failed during the upload"))
+			healthyAt = time.Now()
+		} else if time.Since(healthyAt) > sourceTimeout {
+			cancel(errSourceFailed)
 		}
 	})
-	uploaded, err := wire.MethodUploadCheckpoint.Call(uploadCtx, c.Client.GetTransport(), source.Address, &id)
-	if err != nil {
-		return errors.Join(err, context.Cause(uploadCtx))
+	transport := c.Client.GetTransport()
+	if c.Index.GetState().Format >= model.Format6 {
+		uploaded, err = wire.MethodAwaitCheckpoint.Call(ctx, transport, source.Address, request)
+	} else if uploaded, err = wire.MethodUploadCheckpoint.Call(ctx, transport, source.Address, &request.ID); err == nil {
+		uploaded.ErasedUntil = min(uploaded.ErasedUntil, request.MaxErasedUntil)
 	}
-	// The segment that holds the checkpoint's last entry stays, with its earlier entries.
-	uploaded.ErasedUntil = min(uploaded.ErasedUntil, coveredUntil)
+	if err != nil {
+		return nil, errors.Join(err, context.Cause(ctx))
+	}
+	return uploaded, nil
+}
+
+func (c *checkpointer) completeCheckpoint(
+	ctx context.Context, source statusapi.MetaNodeStatus, uploaded *recoverylog.CheckpointRef,
+) error {
 	if err := c.commitStep(ctx, indexcmd.RecoveryLogStep{CompleteCheckpoint: uploaded}); err != nil {
 		return err
 	}
 	c.Logger.Info("stored a checkpoint on the data nodes",
 		"member", source.Name, "log_index", uploaded.Applied.Index, "bytes", uploaded.SizeBytes)
+	wait.Notify(c.segmentWakeups)
 	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/rpc"
-	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/controller"
 	"photostore/internal/meta/logchain"
 )
@@ -21,7 +20,7 @@ import (
 const maxSegmentAge = 10 * time.Minute
 
 func (n *node) registerRecoveryChain(server *rpc.Server, metrics prometheus.Registerer) {
-	wire.MethodUploadCheckpoint.Handle(server, n.handleUploadCheckpoint)
+	n.registerCheckpointUploads(server)
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "photostore_index_recoverable",
 		Help: "1 on the leader if the data nodes can restore the exact index, and otherwise 0.",
@@ -50,6 +49,7 @@ func (n *node) handleUploadCheckpoint(
 	if err != nil {
 		return nil, err
 	}
+	n.logger.Info("uploading a checkpoint to the data nodes")
 	diskCount := len(slices.Collect(placementMap.Nodes()))
 	passes, _ := n.handleListErasurePasses(ctx, &rpc.Empty{})
 	_, createdAt := n.index.GetAppliedTime()

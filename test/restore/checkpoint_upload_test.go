@@ -1,0 +1,59 @@
+package restore
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/test/harness"
+)
+
+func (c *recoverableCluster) countMemberLogLines(message string) (count int) {
+	for _, name := range c.ListNames(harness.RoleMeta) {
+		count += strings.Count(c.ReadLog(name), message)
+	}
+	return count
+}
+
+func (c *recoverableCluster) waitForMemberLogLines(message string, minCount int) {
+	harness.WaitUntil(c.t, func() error {
+		if count := c.countMemberLogLines(message); count < minCount {
+			return fmt.Errorf("the members have logged %q %d times, expected %d", message, count, minCount)
+		}
+		return nil
+	})
+}
+
+func TestUploadOfACheckpointContinuesThroughAnElection(t *testing.T) {
+	const startMessage, endMessage = "uploading a checkpoint", "stored a checkpoint"
+	c := startRecoverableCluster(t, harness.Options{DataNodeCount: 3})
+	c.makeChanges("photo")
+	c.waitForMemberLogLines(endMessage, 1)
+	startCount, endCount := c.countMemberLogLines(startMessage), c.countMemberLogLines(endMessage)
+	ownCounts := map[string]int{}
+	for _, name := range c.ListNames(harness.RoleMeta) {
+		ownCounts[name] = strings.Count(c.ReadLog(name), startMessage)
+	}
+	var detaches []func()
+	for _, name := range c.ListNames(harness.RoleData) {
+		detaches = append(detaches, c.TamperWithSyncs(name, "delay_enter=1s"))
+	}
+	c.Run("data-key", "rotate", "--now")
+	c.waitForMemberLogLines(startMessage, startCount+1)
+	for _, member := range c.GetStatus().MetaNodes {
+		// The loss of the uploading member does start another upload.
+		if member.Role == "leader" && strings.Count(c.ReadLog(member.Name), startMessage) == ownCounts[member.Name] {
+			c.Kill(member.Name)
+		}
+	}
+	for _, detach := range detaches {
+		detach()
+	}
+	c.waitForMemberLogLines(endMessage, endCount+1)
+	require.Equal(t, startCount+1, c.countMemberLogLines(startMessage))
+	c.StartAll()
+	c.WaitUntilRecoverable()
+	c.Run("restore", "--dry-run")
+}
