@@ -5,6 +5,7 @@
 # Usage: scripts/bench-restore.sh [OBJECT_COUNT [UPLOAD_SECONDS [MEMBER_COUNT]]]
 #
 # Each million objects needs 0.8 GB of disk, and 0.15 GB for each member.
+# CHANGE_SECONDS adds that many seconds of 8,000 commits a second to the log. They take 13 MB of disk a second.
 # METABENCH is the binary of test/metabench (default: built from this checkout).
 # bench-functions.sh lists the other environment variables.
 set -euo pipefail
@@ -47,6 +48,11 @@ echo "checkpoint: $(measure_seconds_since "$start") s, $(list_checkpoints | tail
 SERVER_PIDS=$(list_pids role meta | paste -sd,)
 run_generator --mix put --sizes 1KiB --photos 1 --concurrency 256 --duration "${upload_seconds}s" --json 2>"$directory/log" |
   jq -r '"uploads after the checkpoint: \([.summary.series[][].succeeded] | add)"'
+
+if [ -n "${CHANGE_SECONDS:-}" ]; then
+  "$metabench" run --objects "$object_count" --commits 8000 --lookups 0 --warmup 0s --duration "${CHANGE_SECONDS}s"
+fi
+echo "checkpoints that have shortened the log since: $(($(list_checkpoints | wc -l) - checkpoint_count - 1))"
 
 for name in "${members[@]}"; do
   kill -KILL "$(list_pids name "$name")"

@@ -32,6 +32,10 @@ type CheckpointRef struct {
 	// ErasedUntil, in the same unit.
 	CreatedAt   int64 `cbor:"5,keyasint,omitempty"`
 	ErasedUntil int64 `cbor:"6,keyasint,omitempty"`
+	// The index had run StartCommandCount commands when the upload began, and ran UploadCommandCount more until it
+	// ended. Both are zero before model.Format6.
+	StartCommandCount  uint64 `cbor:"1781,keyasint,omitempty"`
+	UploadCommandCount uint64 `cbor:"1782,keyasint,omitempty"`
 }
 
 // SegmentHeader precedes the entries of a segment.

@@ -10,6 +10,9 @@ import (
 // GetRecoveryChain returns the segments and checkpoints of the newest view. The caller must not modify them.
 func (x *Index) GetRecoveryChain() *recoverylog.Chain { return &x.state.Load().RecoveryChain }
 
+// GetCommandCount returns rows.Header.CommandCount of the newest view.
+func (x *Index) GetCommandCount() uint64 { return x.state.Load().CommandCount }
+
 // GetNewestSegment returns recoverylog.FrameHeader.NewestSegment for a frame that follows the stored entry at
 // previous. A segment is added only once the addition of its predecessor is stored.
 func (x *Index) GetNewestSegment(previous model.LogIndex) recoverylog.SegmentRef {

@@ -19,11 +19,12 @@ import (
 
 const (
 	maxCheckpointAge = 24 * time.Hour
-	// The log since a checkpoint may have replayFactor times its size, within these bounds. The upper one takes about
-	// an hour to replay.
+	// The log since a checkpoint may have replayFactor times its size, within these bounds.
 	replayFactor   = 2
 	minReplayBytes = 256 << 20
 	maxReplayBytes = 48 << 30
+	// maxReplayCommandCount takes 20 minutes at the lowest replay rate in journal/replay-speed.md.
+	maxReplayCommandCount = 75_000_000
 	// erasurePollInterval is how often the member that provides the checkpoints is asked for its passes of erasure.
 	erasurePollInterval = time.Second
 	// sourceTimeout exceeds the time that a new leader needs to hear from every member.
@@ -48,8 +49,9 @@ func (c *checkpointer) runStep(ctx context.Context) error {
 		return c.resumeCheckpoint(ctx, chain.Pending)
 	}
 	start := max(chain.Start.Index, c.restartIndex.Load())
+	isReplayLong := exceedsReplayLimit(chain.Complete, c.Index.GetCommandCount())
 	isUsable := chain.Complete.ID != 0 && chain.Complete.Applied.Index >= start
-	if start == 0 || (isUsable && time.Now().Before(c.pausedUntil)) {
+	if start == 0 || (isUsable && !isReplayLong && time.Now().Before(c.pausedUntil)) {
 		return nil
 	}
 	source, isFound := selectSource(c.ListMembers(), c.failedAddress)
@@ -62,7 +64,7 @@ func (c *checkpointer) runStep(ctx context.Context) error {
 	}
 	startedAt := time.Now()
 	err := c.addCheckpoint(ctx, source)
-	// Uploads take at most half of the time, unless the log needs one in order to be recoverable at all.
+	// Uploads take at most half of the time, unless a restore would fail or replay for too long without one.
 	c.pausedUntil = time.Now().Add(erasurePollInterval + time.Since(startedAt))
 	if err != nil {
 		c.failedAddress = source.Address
@@ -89,6 +91,12 @@ func selectSource(members []statusapi.MetaNodeStatus, failedAddress string) (_ s
 		func(a, b statusapi.MetaNodeStatus) int { return strings.Compare(getRank(a), getRank(b)) }), true
 }
 
+// exceedsReplayLimit reports whether the log after newest will have maxReplayCommandCount commands by the end of an
+// upload that starts at commandCount, and lasts as long as that of newest.
+func exceedsReplayLimit(newest recoverylog.CheckpointRef, commandCount uint64) bool {
+	return commandCount+newest.UploadCommandCount >= newest.StartCommandCount+maxReplayCommandCount
+}
+
 // isOutdated is also true after a rotation of the data key, because the log under the former key holds the new one.
 // Only a new checkpoint makes a lost blob unnecessary, which then lets its partition be confirmed again.
 func (c *checkpointer) isOutdated(ctx context.Context, chain *recoverylog.Chain, source statusapi.MetaNodeStatus) bool {
@@ -99,6 +107,7 @@ func (c *checkpointer) isOutdated(ctx context.Context, chain *recoverylog.Chain,
 	_, now := c.Index.GetAppliedTime()
 	replayBytes := max(replayFactor*newest.SizeBytes, c.limitReplayBytes(minReplayBytes))
 	if c.assessBlobs() == blobLost || now.Sub(time.UnixMilli(newest.CreatedAt)).Abs() >= maxCheckpointAge ||
+		exceedsReplayLimit(newest, c.Index.GetCommandCount()) ||
 		chain.SegmentBytes >= min(replayBytes, maxReplayBytes) ||
 		newest.Manifest.Seals.GetSeal(0).Key != c.Index.GetState().SealingKey {
 		return true
@@ -171,10 +180,10 @@ func (c *checkpointer) awaitUpload(
 			cancel(errSourceFailed)
 		}
 	})
-	transport := c.Client.GetTransport()
+	transport, address := c.Client.GetTransport(), source.Address
 	if c.Index.GetState().Format >= model.Format6 {
-		uploaded, err = wire.MethodAwaitCheckpoint.Call(ctx, transport, source.Address, request)
-	} else if uploaded, err = wire.MethodUploadCheckpoint.Call(ctx, transport, source.Address, &request.ID); err == nil {
+		uploaded, err = wire.MethodAwaitCheckpoint.Call(ctx, transport, address, request)
+	} else if uploaded, err = wire.MethodUploadCheckpoint.Call(ctx, transport, address, &request.ID); err == nil {
 		uploaded.ErasedUntil = min(uploaded.ErasedUntil, request.MaxErasedUntil)
 	}
 	if err != nil {

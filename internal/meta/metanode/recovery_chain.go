@@ -53,7 +53,9 @@ func (n *node) handleUploadCheckpoint(
 	diskCount := len(slices.Collect(placementMap.Nodes()))
 	passes, _ := n.handleListErasurePasses(ctx, &rpc.Empty{})
 	_, createdAt := n.index.GetAppliedTime()
+	commandCount := n.index.GetCommandCount()
 	uploaded, err := logchain.UploadCheckpoint(ctx, n.newBlobStore(client), *id, diskCount, n.group.ExportCheckpoint)
+	uploaded.StartCommandCount, uploaded.UploadCommandCount = commandCount, n.index.GetCommandCount()-commandCount
 	uploaded.CreatedAt = createdAt.UnixMilli()
 	if len(*passes) > 0 {
 		uploaded.ErasedUntil = (*passes)[len(*passes)-1].ErasedUntil

@@ -65,6 +65,9 @@ func (t *Transaction) applyOnce(index model.LogIndex, batch *indexcmd.Batch) []b
 	}
 	session.ackedSequence, session.sequences[slot] = ackedSequence, batch.Sequence
 	t.sessions[batch.Session] = session
+	if t.Format >= model.Format6 {
+		t.CommandCount += uint64(len(batch.Commands))
+	}
 	result := t.applyCommands(index, batch)
 	value := binary.AppendUvarint(make([]byte, 0, 2*binary.MaxVarintLen64+len(result)), batch.Sequence)
 	t.setRow(resultKey, append(binary.AppendUvarint(value, ackedSequence), result...))

@@ -123,6 +123,8 @@ type Header struct {
 	DeletedDates   model.DeletedDates `cbor:"1454,keyasint,omitzero"`
 	MaxDeletedDate int64              `cbor:"1455,keyasint,omitempty"`
 	LargestStep    [2]int64           `cbor:"1456,keyasint,omitzero"`
+	// CommandCount counts the commands that sessions have run since model.Format6, rejected ones included.
+	CommandCount uint64 `cbor:"1780,keyasint,omitempty"`
 	// Rewinds needs model.Format6. It is replaced, never modified.
 	Rewinds []Rewind `cbor:"1400,keyasint,omitempty"`
 }
