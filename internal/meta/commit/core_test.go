@@ -43,11 +43,23 @@ func (w *world) countPendingAppends() (count int) {
 	return count
 }
 
-func TestFrameGoesToAQuorumAndOneSpareNode(t *testing.T) {
-	for nodeCount, expectedCount := range map[int]int{1: 1, 3: 3, 6: 4, 12: 4} {
+func TestFrameGoesToAQuorumAndSpareNodes(t *testing.T) {
+	for nodeCount, expectedCount := range map[int]int{1: 1, 3: 3, 6: 4, 12: 6} {
 		w, g := startServingGroup(t, nodeCount)
 		g.getLeader().commit("second")
 		require.Equal(t, expectedCount, w.countPendingAppends(), "%d nodes", nodeCount)
+	}
+}
+
+func TestOneFrozenLogNodeDelaysNoCommit(t *testing.T) {
+	for _, nodeCount := range []int{3, 6, 9, 12} {
+		for frozenIndex := range nodeCount {
+			w, g := startServingGroup(t, nodeCount)
+			w.tails[frozenIndex].isFrozen = true
+			for range 20 {
+				w.requireCommit(g, "prompt")
+			}
+		}
 	}
 }
 

@@ -28,9 +28,12 @@ const (
 	maxCallsPerNode = 2
 	// latencySpread is the ratio of latencies within which nodes share the deliveries.
 	latencySpread = 4
+	// wideSpareCount gives each of the three domains of a wide set's smallest quorum a spare node. With a single spare,
+	// the only called node of either other domain would delay every commit. journal/waits-of-a-request.md has the gain.
+	wideSpareCount = 3
 )
 
-// sender stores one request at a time on a write quorum. It calls the fastest quorum and one spare node, so that a
+// sender stores one request at a time on a write quorum. It calls the fastest quorum and spare nodes, so that a
 // single slow disk delays nothing.
 type sender struct {
 	readClock func() time.Time
@@ -69,7 +72,7 @@ type delivery struct {
 	isLost func(recoverylog.Node) bool
 	// complete is told whether a write quorum has the request without them.
 	complete func(isStored bool)
-	// hasBusyDisks replaces the spare node by refusals (busy_disks.go).
+	// hasBusyDisks replaces the spare nodes by refusals (busy_disks.go).
 	hasBusyDisks bool
 
 	states        map[recoverylog.TailID]callState
@@ -131,6 +134,8 @@ func (s *sender) startDelivery(started *delivery) {
 	spareCount := 1
 	if started.hasBusyDisks {
 		spareCount = 0
+	} else if started.nodes.IsWide {
+		spareCount = wideSpareCount
 	}
 	s.extendDelivery(spareCount)
 	started.hedgeAt = s.readClock().Add(min(s.computeHedgeDelay(started), maxHedgeDelay))
