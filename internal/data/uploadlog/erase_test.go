@@ -15,7 +15,7 @@ import (
 	"photostore/internal/data/segment"
 )
 
-func openLog(t *testing.T) *Log {
+func openLog(t testing.TB) *Log {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "owner"), nil, 0o600))
 	log, _ := Open(Options{
@@ -26,7 +26,7 @@ func openLog(t *testing.T) *Log {
 	return log
 }
 
-func appendText(t *testing.T, log *Log, text string) segment.Entry {
+func appendText(t testing.TB, log *Log, text string) segment.Entry {
 	stored := make(chan segment.Entry, 1)
 	ref := model.BlobRef{Size: uint32(len(text)), CRC: model.ComputeCRC([]byte(text))}
 	require.True(t, log.TryAppend(Write{

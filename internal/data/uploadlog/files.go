@@ -38,6 +38,9 @@ type logFile struct {
 	handleMutex sync.RWMutex
 	handle      vfs.File
 	medium      *uncached.Reader
+
+	// Only the writer uses these offsets: the end of the last large commit, and that of the written zeros.
+	smallCommitsStart, zeroFillEnd int64
 }
 
 // IsFileName reports whether name is that of a file of any disk's upload log.

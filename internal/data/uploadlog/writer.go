@@ -6,6 +6,7 @@ import (
 
 	"photostore/internal/base/buffer"
 	"photostore/internal/base/fsync"
+	"photostore/internal/base/uncached"
 	"photostore/internal/base/wait"
 	"photostore/internal/data/segment"
 )
@@ -18,6 +19,9 @@ const (
 	maxPendingBytes = 32 << 20
 	// maxWriteBytes bounds one request to the SSD, and so the wait of a frame of the recovery log behind it.
 	maxWriteBytes = 1 << 20
+	// A commit below maxSmallCommitBytes writes up to maxZeroFillBytes of zeros after its records.
+	maxSmallCommitBytes = 64 << 10
+	maxZeroFillBytes    = 256 << 10
 )
 
 // Write is a blob on its way into the log.
@@ -167,7 +171,7 @@ func (l *Log) writeBatch(file *logFile, offset int64, content []byte) error {
 			return err
 		}
 	}
-	if err := file.writeAndSync(offset, content); err != nil {
+	if err := file.writeAndSync(offset, content, l.geometry); err != nil {
 		return err
 	}
 	if offset == 0 {
@@ -179,14 +183,38 @@ func (l *Log) writeBatch(file *logFile, offset int64, content []byte) error {
 }
 
 // writeAndSync needs no handleMutex: only the cleaner closes a handle, and never during a commit.
-func (f *logFile) writeAndSync(offset int64, content []byte) error {
+func (f *logFile) writeAndSync(offset int64, content []byte, geometry uncached.Geometry) error {
 	for piece := range slices.Chunk(content, maxWriteBytes) {
 		if _, err := f.handle.WriteAt(piece, offset); err != nil {
 			return err
 		}
 		offset += int64(len(piece))
 	}
+	if zeroCount := f.planZeroFill(offset, int64(len(content))); zeroCount > 0 {
+		zeros := geometry.GetAlignedBuffer(zeroCount)
+		defer zeros.Release()
+		clear(zeros.Bytes)
+		if _, err := f.handle.WriteAt(zeros.Bytes, offset); err != nil {
+			return err
+		}
+	}
 	return f.handle.SyncData()
+}
+
+// planZeroFill returns the number of zeros to write after a commit of commitBytes that ends at endOffset.
+//
+// The first write to a preallocated block changes the file's metadata, so its sync waits for the file system's journal.
+// An overwrite of zeros does not. The zeros never exceed the small commits since the last large one, so a log of photos
+// writes few of them. journal/waits-of-a-request.md has the measurements.
+func (f *logFile) planZeroFill(endOffset, commitBytes int64) int64 {
+	if commitBytes >= maxSmallCommitBytes {
+		f.smallCommitsStart = endOffset
+	}
+	if endOffset <= f.zeroFillEnd {
+		return 0
+	}
+	f.zeroFillEnd = min(endOffset+min(endOffset-f.smallCommitsStart, maxZeroFillBytes), f.sizeBytes)
+	return f.zeroFillEnd - endOffset
 }
 
 // refuseWrites returns the queued writes, and those of the running commit, to their callers.
