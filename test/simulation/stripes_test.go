@@ -11,8 +11,12 @@ import (
 	"photostore/test/simulation"
 )
 
-// quickStripeSeedCount seeds must reach every path of erasure coding.
-const quickStripeSeedCount = 16
+// The seeds must reach every path of erasure coding. About one seed in 60 reaches the rarest, and any change of the
+// messages selects other ones. So further rounds of seeds follow while a path is missing.
+const (
+	quickStripeSeedCount = 16
+	maxStripeRoundCount  = 32
+)
 
 var stripeSeedCount = flag.Uint64("stripe-seeds", quickStripeSeedCount, "number of seeds of TestStripes")
 
@@ -20,7 +24,7 @@ func TestStripes(t *testing.T) {
 	var total simulation.Result
 	var totalMutex sync.Mutex
 	var isStopped atomic.Bool
-	runSeeds(*stripeSeedCount, func(seed uint64) {
+	runSeed := func(seed uint64) {
 		if isStopped.Load() {
 			return
 		}
@@ -35,11 +39,26 @@ func TestStripes(t *testing.T) {
 		for path, count := range result.PathCounts {
 			total.PathCounts[path] += count
 		}
-	})
+	}
+	for round := range uint64(maxStripeRoundCount) {
+		runSeeds(*stripeSeedCount, func(seed uint64) { runSeed(seed + round**stripeSeedCount) })
+		if t.Failed() || *stripeSeedCount < quickStripeSeedCount || hasEveryStripePath(&total) {
+			break
+		}
+	}
 	for number, count := range total.PathCounts {
 		if path := simulation.Path(number); path.NeedsStripes() {
 			t.Logf("%v: %d", path, count)
 			assert.True(t, count > 0 || *stripeSeedCount < quickStripeSeedCount, "no seed reached the path %q", path)
 		}
 	}
+}
+
+func hasEveryStripePath(result *simulation.Result) bool {
+	for number, count := range result.PathCounts {
+		if count == 0 && simulation.Path(number).NeedsStripes() {
+			return false
+		}
+	}
+	return true
 }
