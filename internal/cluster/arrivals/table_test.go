@@ -102,7 +102,8 @@ func TestScopesOverlapOnlyIfACommandCanUndoAnother(t *testing.T) {
 	for name, command := range commands {
 		var undone []string
 		for otherName, other := range commands {
-			isChanged := func(scope Scope) bool { return slices.Contains(AppendChangedScopes(nil, &other, NoAlias), scope) }
+			changedScopes := AppendChangedScopes(nil, &other, NoAlias)
+			isChanged := func(scope Scope) bool { return slices.Contains(changedScopes, scope) }
 			if slices.ContainsFunc(AppendOverwrittenScopes(nil, &command, NoAlias), isChanged) {
 				undone = append(undone, otherName)
 			}
