@@ -9,6 +9,29 @@ compute_photo_bytes() {
     numfmt --from=auto --field=1-2 | awk '{ bytes += ($1 + $2) / 2 * exp($3 * $3 / 2) } END { printf "%.0f\n", bytes }'
 }
 
+# select_feed sets SIZES, and feed_flags, which are flags of photostore bench.
+select_feed() {
+  case ${FEED:-} in
+  "") : "${SIZES:=12KB~0.5:60,115KB~0.5:25,310KB~0.5:11,1800KB~0.5:4}" ;;
+  large-reads)
+    : "${SIZES:=20KB~0.7:50,90KB~0.6:30,450KB~0.6:15,1500KB~0.7:5}"
+    feed_flags=(--keys 'newest:90,uniform:10' --skew 0.9 --variation 0.25)
+    ;;
+  small-reads)
+    : "${SIZES:=6KB~0.4:45,60KB~0.8:40,250KB~0.8:12,2200KB~0.3:3}"
+    feed_flags=(--keys 'newest:95,uniform:5' --skew 1.1 --variation 0.15)
+    ;;
+  old-photos)
+    : "${SIZES:=15KB~0.6:55,150KB~0.5:30,400KB~0.4:10,1600KB~0.6:5}"
+    feed_flags=(--keys 'newest:85,uniform:15' --skew 1 --variation 0.2)
+    ;;
+  *)
+    echo "FEED is '$FEED'; expected large-reads, small-reads or old-photos" >&2
+    exit 2
+    ;;
+  esac
+}
+
 # select_scenario sets scenario_flags, which are flags of photostore bench.
 select_scenario() {
   local base=${SCENARIO%+*} event=${SCENARIO#*+} rate keys=newest:70,uniform:30 ssd_percent=2 log_size_mib=48
@@ -37,7 +60,9 @@ select_scenario() {
   esac
   rate=${RATE:-$rate}
   scenario_flags+=(--rate "$rate" --keys "$keys" --skew 0.99 --warmup ${warmup_seconds}s --duration "$seconds"s)
-  : "${SIZES:=12KB~0.5:60,115KB~0.5:25,310KB~0.5:11,1800KB~0.5:4}" "${DISK_SIZE_MIB:=32768}"
+  select_feed
+  scenario_flags+=("${feed_flags[@]}")
+  : "${DISK_SIZE_MIB:=32768}"
   : "${PHOTOS:=$((ssd_percent > 0 ? 4000 : 1500))}"
   ((${SSD_PERCENT:=$ssd_percent} > 0)) || return 0
 
@@ -59,6 +84,7 @@ select_scenario() {
 }
 
 scenario_flags=()
+feed_flags=()
 if [ -n "${SCENARIO:-}" ]; then
   select_scenario
 fi

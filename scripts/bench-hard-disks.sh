@@ -17,6 +17,8 @@
 #                  RATE, DURATION_SECONDS, SSD_PERCENT and the variables below change a scenario. With SSDs it needs
 #                  50 GB of memory, or 30 GB with PHOTOS=1500 LOG_SIZE_MIB=24. LOG_SIZE_MIB=0 gives the cache all of
 #                  the SSD, for a release without a log
+#   FEED           replaces a scenario's sizes and keys, and varies its rates from second to second: large-reads,
+#                  small-reads or old-photos. bench-disk-scenarios.sh defines them
 #   DISK_COUNT     number of data nodes (default: 6). One more disk is mounted, for a node that joins
 #   DISK_SIZE_MIB  size of each disk, whose written part is held in memory (default: 8192)
 #   DISK_FLAGS     further flags of test/harddisks, such as --profile=reordering or --file-system=ext4
