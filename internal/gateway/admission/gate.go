@@ -142,6 +142,9 @@ func (g *Gate) IsFull() bool {
 	return g.waiterCount.Load() > 0 || g.used.Load() >= g.capacity.Load() || g.isOverloaded.Load()
 }
 
+// IsOverloaded reports whether any queue has just refused a waiter. It takes no lock.
+func (g *Gate) IsOverloaded() bool { return g.isOverloaded.Load() }
+
 // GetUtilization returns the share of the capacity that is in use.
 func (g *Gate) GetUtilization() float64 { return float64(g.used.Load()) / float64(g.capacity.Load()) }
 

@@ -29,7 +29,7 @@ const (
 //
 // The bound follows the bytes that a direction carries in linkWindow, so it suits links and disks of any speed.
 // While calls take less time than that, it doubles with each round trip. It falls only while it is fully used and
-// calls take longer.
+// calls take longer. An overload of the disks lowers it further (overloadBound).
 //
 // Downloads and uploads compete for the same link and the same disks. While an access key has a backlog of reads, its
 // new uploads therefore wait there too. Reads never wait for writes, which can stall without any overload.
@@ -46,6 +46,9 @@ type linkDirection struct {
 	// windowBytes counts the bytes transferred since windowStart. That and transferredAt count from origin.
 	origin                                  time.Time
 	windowStart, windowBytes, transferredAt atomic.Int64
+	// regularBytes is the bound apart from overload, or zero before the first transfer.
+	regularBytes atomic.Int64
+	overload     overloadBound
 }
 
 // NewLink returns a bound of up to maxBytes. recordRefusals may be nil.
@@ -70,14 +73,42 @@ func computeCallBytes(size int) int64 { return max(int64(size), minCallBytes) }
 
 // recordTransfer takes no lock while the bound stays the same. A race can only lose bytes.
 func (d *linkDirection) recordTransfer(size int) {
-	now, start, bound := time.Since(d.origin), d.windowStart.Load(), d.GetCapacity()
+	now, start, bound := time.Since(d.origin), d.windowStart.Load(), d.getRegularBytes()
+	isOverloaded := d.IsOverloaded()
 	if now-time.Duration(start) >= linkWindow && d.windowStart.CompareAndSwap(start, int64(now)) {
-		if carriedBytes := d.windowBytes.Swap(0); d.IsFull() {
+		carriedBytes := d.windowBytes.Swap(0)
+		if d.overload.endWindow(carriedBytes, isOverloaded); d.IsFull() {
 			bound = max(bound-bound/linkDecayDivisor, carriedBytes, d.minBytes)
 		}
 	}
 	d.transferredAt.Store(int64(now))
-	d.SetCapacity(min(max(bound, d.windowBytes.Add(computeCallBytes(size))), d.maxBytes))
+	if bound = min(max(bound, d.windowBytes.Add(computeCallBytes(size))), d.maxBytes); bound != d.getRegularBytes() {
+		d.regularBytes.Store(bound)
+	}
+	if isOverloaded {
+		bound = d.overload.lowerBound(bound)
+	}
+	d.SetCapacity(bound)
+}
+
+func (d *linkDirection) getRegularBytes() int64 { return max(d.regularBytes.Load(), d.minBytes) }
+
+// recordQueueTime takes the queue time of a disk that has completed a call. It takes no lock unless the direction is
+// overloaded.
+func (d *linkDirection) recordQueueTime(queueTime time.Duration) {
+	if d.IsOverloaded() {
+		d.overload.recordQueueTime(queueTime)
+	}
+}
+
+// recordUploadLog takes wire.PutBlobResponse.HasFullLog. Without a log, a write needs most of linkWindow for its commit,
+// so the disk's queue time lowers no bound on writes.
+func (l *Link) recordUploadLog(isFull bool) {
+	var queueTime time.Duration
+	if isFull {
+		queueTime = saturatedQueueTime
+	}
+	l.writes.recordQueueTime(queueTime)
 }
 
 // hasBacklog is false for a direction that completes nothing. That is not overloaded but unavailable, which must
@@ -114,7 +145,9 @@ func (l *Link) AdmitUpload(ctx context.Context, size int) error {
 		if l.reads.hasBacklog(ctx) {
 			permit.Release() // That backlog spaces the uploads out, and may refuse this one.
 		}
-		time.AfterFunc(linkTargetDelay, permit.Release)
+		// The reservations must not fill a bound that an overload has lowered.
+		share := min(float64(l.writes.GetCapacity())/float64(l.writes.getRegularBytes()), 1)
+		time.AfterFunc(time.Duration(share*float64(linkTargetDelay)), permit.Release)
 	}
 	return l.reads.waitBehindBacklog(ctx)
 }
