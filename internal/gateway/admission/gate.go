@@ -46,6 +46,8 @@ type Config struct {
 	IsCPUSaturated func() bool
 	// SpreadsRefusals keeps the first refusals of an overload from coming at once, and their retries with them.
 	SpreadsRefusals bool
+	// TracksTrend lets a backlogTrend begin an overload. It requires BytesInFlight.
+	TracksTrend bool
 	// RecordRefusals, unless nil, is called under the gate's lock with the name of a queue.
 	RecordRefusals func(queueName string, count int)
 }
@@ -63,6 +65,8 @@ type Gate struct {
 	createdAt time.Time
 
 	capacity, used atomic.Int64
+	// permitCount is the number of held permits if Config.TracksTrend is set, and otherwise zero.
+	permitCount atomic.Int64
 	// waiterCount changes under mutex. A waiter increments it and then reads used, and a release
 	// decrements used and then reads it, so at least one of them admits the waiter.
 	waiterCount atomic.Int64
@@ -155,10 +159,28 @@ func (g *Gate) takeUnits(weight int64) bool {
 	}
 	for used := g.used.Load(); used+required <= g.capacity.Load(); used = g.used.Load() {
 		if g.used.CompareAndSwap(used, used+weight) {
+			g.countPermits(1)
 			return true
 		}
 	}
 	return false
+}
+
+func (g *Gate) countPermits(count int64) {
+	if g.config.TracksTrend {
+		g.permitCount.Add(count)
+	}
+}
+
+// countActiveTransfers includes the transfers in progress that wait for their next permit. It requires mutex.
+func (g *Gate) countActiveTransfers() int {
+	count := int(g.permitCount.Load())
+	for _, isSmall := range []bool{false, true} {
+		if found := g.queues[queueKey{inProgress, isSmall}]; found != nil {
+			count += found.waiters.Len()
+		}
+	}
+	return count
 }
 
 func (g *Gate) returnUnits(weight int64) {
@@ -210,6 +232,7 @@ func (g *Gate) addWaiter(key queueKey, pending *waiter) *queue {
 		g.stalls.progressAt = now.Sub(g.createdAt)
 	}
 	pending.queuedAt, pending.element = now, joined.waiters.PushBack(pending)
+	joined.queuedWeight += pending.weight
 	g.admitWaiters(now)
 	if !g.config.SpreadsRefusals {
 		g.refuseWaiters(key, joined, now)
@@ -241,6 +264,7 @@ func (g *Gate) cancelWaiter(joined *queue, pending *waiter) {
 
 func (g *Gate) completeWaiter(joined *queue, pending *waiter, isAdmitted bool) {
 	joined.waiters.Remove(pending.element)
+	joined.queuedWeight -= pending.weight
 	g.waiterCount.Add(-1)
 	pending.isAdmitted <- isAdmitted
 }
@@ -300,6 +324,9 @@ func (g *Gate) expireWaiters() {
 	defer g.mutex.Unlock()
 	now, isOverloaded := time.Now(), false
 	for key, checked := range g.queues {
+		if g.config.TracksTrend {
+			checked.sampleTrend(now, g.countActiveTransfers())
+		}
 		g.refuseWaiters(key, checked, now)
 		isOverloaded = isOverloaded || checked.isOverloaded(now)
 		if checked.isUnused(now) {
@@ -334,6 +361,7 @@ func (p *Permit) Release() {
 	if p.queue != nil {
 		p.queue.heldWeight.Add(-p.weight)
 	}
+	p.gate.countPermits(-1)
 	p.gate.returnUnits(p.weight)
 }
 
@@ -346,5 +374,6 @@ func (p *Permit) restoreUnits() {
 	if p.queue != nil {
 		p.queue.heldWeight.Add(p.weight)
 	}
+	p.gate.countPermits(1)
 	p.gate.used.Add(p.weight)
 }

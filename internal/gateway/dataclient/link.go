@@ -62,7 +62,7 @@ func newLinkWithin(minBytes, maxBytes int64, recordRefusals func(queueName strin
 	newDirection := func() linkDirection {
 		gate := admission.NewGate(admission.Config{
 			Resource: "bytes in flight", Units: admission.BytesInFlight, Capacity: minBytes,
-			TargetDelay: linkTargetDelay, RecordRefusals: recordRefusals,
+			TargetDelay: linkTargetDelay, TracksTrend: true, RecordRefusals: recordRefusals,
 		})
 		return linkDirection{Gate: gate, minBytes: minBytes, maxBytes: maxBytes, origin: time.Now()}
 	}
@@ -122,7 +122,8 @@ func (d *linkDirection) waitBehindBacklog(ctx context.Context) error {
 	if !d.hasBacklog(ctx) {
 		return nil
 	}
-	if _, err := d.Acquire(ctx, 0); !d.isStalled() {
+	permit, err := d.Acquire(ctx, 0)
+	if permit.Release(); !d.isStalled() {
 		return err
 	}
 	return nil
