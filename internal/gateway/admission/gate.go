@@ -65,6 +65,8 @@ type Gate struct {
 	createdAt time.Time
 
 	capacity, used atomic.Int64
+	// headroom is set by SetHeadroom.
+	headroom atomic.Int64
 	// permitCount is the number of held permits if Config.TracksTrend is set, and otherwise zero.
 	permitCount atomic.Int64
 	// waiterCount changes under mutex. A waiter increments it and then reads used, and a release
@@ -110,6 +112,13 @@ func (g *Gate) SetCapacity(capacity int64) {
 	}
 }
 
+// SetHeadroom lets transfers in progress take units beyond the capacity. It applies from the next admission on.
+func (g *Gate) SetHeadroom(units int64) {
+	if units != g.headroom.Load() {
+		g.headroom.Store(units)
+	}
+}
+
 // RecordArrival may precede Acquire. The gate then gives the backlog of a paused process or client time to drain.
 // It takes the caller's time, so that a request that need not wait reads no clock.
 func (g *Gate) RecordArrival(now time.Time) { g.stalls.recordArrival(now.Sub(g.createdAt)) }
@@ -126,7 +135,7 @@ func (g *Gate) Acquire(ctx context.Context, weight int64) (Permit, error) {
 
 // TryAcquire takes weight units if they are free and nobody waits.
 func (g *Gate) TryAcquire(weight int64) (permit Permit, isAcquired bool) {
-	if g.waiterCount.Load() > 0 || !g.takeUnits(weight) {
+	if g.waiterCount.Load() > 0 || !g.takeUnits(weight, 0) {
 		return Permit{}, false
 	}
 	return Permit{gate: g, weight: weight, isHeld: true}, true
@@ -152,12 +161,12 @@ func (g *Gate) IsOverloaded() bool { return g.isOverloaded.Load() }
 // GetUtilization returns the share of the capacity that is in use.
 func (g *Gate) GetUtilization() float64 { return float64(g.used.Load()) / float64(g.capacity.Load()) }
 
-func (g *Gate) takeUnits(weight int64) bool {
+func (g *Gate) takeUnits(weight, headroom int64) bool {
 	required := weight
 	if g.config.Units == BytesInFlight {
 		required = 1
 	}
-	for used := g.used.Load(); used+required <= g.capacity.Load(); used = g.used.Load() {
+	for used := g.used.Load(); used+required-headroom <= g.capacity.Load(); used = g.used.Load() {
 		if g.used.CompareAndSwap(used, used+weight) {
 			g.countPermits(1)
 			return true
@@ -270,14 +279,18 @@ func (g *Gate) completeWaiter(joined *queue, pending *waiter, isAdmitted bool) {
 }
 
 func (g *Gate) admitWaiters(now time.Time) {
-	for g.waiterCount.Load() > 0 && g.used.Load() < g.capacity.Load() {
+	for g.waiterCount.Load() > 0 && g.used.Load()-g.headroom.Load() < g.capacity.Load() {
 		isCPUSaturated := g.config.IsCPUSaturated()
 		chosen := g.chooseQueue(now, isCPUSaturated)
 		if chosen == nil {
 			return
 		}
 		next := chosen.chooseWaiter(now, isCPUSaturated)
-		if !g.takeUnits(next.weight) {
+		var headroom int64
+		if chosen.neverRefuses {
+			headroom = g.headroom.Load()
+		}
+		if !g.takeUnits(next.weight, headroom) {
 			return
 		}
 		g.stalls.recordAdmission(now.Sub(g.createdAt))
@@ -291,8 +304,10 @@ func (g *Gate) admitWaiters(now time.Time) {
 func (g *Gate) chooseQueue(now time.Time, isCPUSaturated bool) (chosen *queue) {
 	largeInProgress := g.queues[queueKey{name: inProgress}]
 	admitsNewLarge := largeInProgress == nil || largeInProgress.waiters.Len() == 0
+	hasRoom := g.used.Load() < g.capacity.Load()
 	for key, candidate := range g.queues {
-		isEligible := admitsNewLarge || (key.isSmall && !candidate.isOverloaded(now)) || key.name == inProgress
+		isEligible := key.name == inProgress ||
+			(hasRoom && (admitsNewLarge || (key.isSmall && !candidate.isOverloaded(now))))
 		if isEligible && candidate.hasAdmissibleWaiter(now, isCPUSaturated) &&
 			(chosen == nil || candidate.precedes(chosen)) {
 			chosen = candidate

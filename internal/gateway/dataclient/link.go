@@ -106,7 +106,7 @@ func (d *linkDirection) recordQueueTime(queueTime time.Duration) {
 func (l *Link) recordUploadLog(isFull bool) {
 	var queueTime time.Duration
 	if isFull {
-		queueTime = saturatedQueueTime
+		queueTime = fullLogQueueTime
 	}
 	l.writes.recordQueueTime(queueTime)
 }
@@ -160,6 +160,8 @@ func (l *Link) recordWrite(ctx context.Context, size int) {
 		size = 2 * int(computeCallBytes(size))
 	}
 	l.writes.recordTransfer(size)
+	// A lowered bound admits fewer uploads. Those that have been admitted would only queue behind it.
+	l.writes.SetHeadroom(max(l.writes.getRegularBytes()-l.writes.GetCapacity(), 0))
 }
 
 // ClientTransfer is the room for the bytes that are in flight to or from a client.

@@ -12,8 +12,10 @@ const (
 	minBusyQueueTime = 12 * time.Millisecond
 	// maxBoundDivisor leaves a call 83 ms of linkWindow.
 	maxBoundDivisor = 6
-	// saturatedQueueTime yields maxBoundDivisor. A full upload log counts as that much.
+	// saturatedQueueTime yields maxBoundDivisor.
 	saturatedQueueTime = maxBoundDivisor * minBusyQueueTime
+	// fullLogQueueTime stands for a full upload log. With fewer writes in flight, one such log would hold them all.
+	fullLogQueueTime = 3 * minBusyQueueTime
 	// These are the weights of one answer's queue time, and of one window's bytes.
 	queueTimeWeight, usualBytesWeight = 1.0 / 32, 1.0 / 2
 	// After maxStarvedWindowCount windows in a row with under half of the usual bytes, the bound is not lowered for

@@ -130,6 +130,6 @@ func TestFullUploadLogsLowerTheBoundOnlyDuringAnOverload(t *testing.T) {
 		require.InDelta(t, 1, measureShare(), 0)
 		time.AfterFunc(30*time.Second, func() { minShare = measureShare() })
 		assert.InEpsilon(t, uploadRate, offerTransfers(t, 2*uploadRate, testPhotoSize, upload), 0.05)
-		assert.Less(t, minShare, 0.25)
+		assert.Less(t, minShare, 0.5)
 	})
 }
