@@ -192,7 +192,17 @@ func (l *Link) admitRead(ctx context.Context, size int) (permit admission.Permit
 		return permit, transferTimeout, err
 	}
 	permit, err = l.reads.Acquire(ctx, computeCallBytes(size))
+	if l.isRefusingUploadsForDisks(ctx) {
+		return permit, overloadedDiskWait, err
+	}
 	return permit, maxDiskWait, err
+}
+
+// isRefusingUploadsForDisks reports whether the access key of ctx has a backlog of uploads in an overload that has
+// filled the upload logs. Beside an SSD, uploads show an overload long before reads fill their bound, because most
+// reads are hits. It takes no lock unless the writes are overloaded.
+func (l *Link) isRefusingUploadsForDisks(ctx context.Context) bool {
+	return l.writes.IsOverloaded() && l.writes.GetCapacity() < l.writes.getRegularBytes() && l.writes.HasBacklog(ctx)
 }
 
 // acquireForTransfer waits for size bytes for a transfer that is in progress.
