@@ -101,8 +101,8 @@ func (d *linkDirection) recordQueueTime(queueTime time.Duration) {
 	}
 }
 
-// recordUploadLog takes wire.PutBlobResponse.HasFullLog. Without a log, a write needs most of linkWindow for its commit,
-// so the disk's queue time lowers no bound on writes.
+// recordUploadLog takes wire.PutBlobResponse.HasFullLog. Without a log, a write needs most of linkWindow for its
+// commit, so the disk's queue time lowers no bound on writes.
 func (l *Link) recordUploadLog(isFull bool) {
 	var queueTime time.Duration
 	if isFull {

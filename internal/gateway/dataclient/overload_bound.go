@@ -30,8 +30,8 @@ const (
 // It divides the bytes of a window from before the overload by the disks' queue time, in units of minBusyQueueTime. A
 // saturated link or a distant node causes no queue at a disk, and so keeps the regular bound.
 //
-// A gateway that refuses nothing can keep the same disks busy. A lower bound then only gives it this gateway's share, so
-// a lasting loss of throughput suspends the reduction.
+// A gateway that refuses nothing can keep the same disks busy. A lower bound then only gives it this gateway's share,
+// so a lasting loss of throughput suspends the reduction.
 //
 // The zero value is ready, and it is safe for concurrent use.
 type overloadBound struct {

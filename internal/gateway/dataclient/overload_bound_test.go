@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"photostore/internal/gateway/admission"
 )
 
 const (
@@ -114,11 +116,10 @@ func TestOverloadedGatewayKeepsMostOfItsShareBesideAnotherGatewaysQueue(t *testi
 	})
 }
 
-func TestFullUploadLogsLowerTheBoundOnlyDuringAnOverload(t *testing.T) {
+func TestFullUploadLogsLowerTheBoundAndTheDiskWaitOnlyDuringAnOverload(t *testing.T) {
 	runLinkModel(t, func(t *testing.T, link *linkModel) {
 		const uploadRate = 100
 		link.photoTime = time.Second / (3 * uploadRate)
-		var minShare float64
 		upload := func(ctx context.Context, size int) error {
 			link.recordUploadLog(true)
 			return link.uploadBlob(ctx, size)
@@ -126,10 +127,21 @@ func TestFullUploadLogsLowerTheBoundOnlyDuringAnOverload(t *testing.T) {
 		measureShare := func() float64 {
 			return float64(link.writes.GetCapacity()) / float64(link.writes.getRegularBytes())
 		}
+		getDiskWait := func(accessKey string) time.Duration {
+			ctx := admission.WithRequest(t.Context(), &admission.Request{Name: accessKey})
+			permit, diskWait, err := link.admitRead(ctx, diskReadSize)
+			assert.NoError(t, err)
+			permit.Release()
+			return diskWait
+		}
 		repeatTransfers(t, uploadRate, testPhotoSize, 10*time.Second, upload)
 		require.InDelta(t, 1, measureShare(), 0)
-		time.AfterFunc(30*time.Second, func() { minShare = measureShare() })
+		require.Equal(t, maxDiskWait, getDiskWait(admission.Anonymous))
+		time.AfterFunc(30*time.Second, func() {
+			assert.Less(t, measureShare(), 0.5)
+			assert.Equal(t, overloadedDiskWait, getDiskWait(admission.Anonymous))
+			assert.Equal(t, maxDiskWait, getDiskWait("other"))
+		})
 		assert.InEpsilon(t, uploadRate, offerTransfers(t, 2*uploadRate, testPhotoSize, upload), 0.05)
-		assert.Less(t, minShare, 0.5)
 	})
 }
