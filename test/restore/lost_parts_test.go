@@ -7,8 +7,46 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/meta/logchain"
 	"photostore/test/harness"
 )
+
+// fillSegment commits changes until a frame names a segment with every entry that was stored before the call.
+func (c *recoverableCluster) fillSegment() {
+	client, storedIndex := c.ConnectMetadata(), c.readStoredIndex()
+	placementMap, err := client.RefreshMap(c.t.Context())
+	require.NoError(c.t, err)
+	reader := logchain.NewReader(client.GetTransport(), placementMap, nil)
+	for {
+		require.NoError(c.t, c.photos.DeleteObject(c.t.Context(), "photo"))
+		newest, _ := reader.FindNewestFrame(c.t.Context(), client.GetState().Cluster)
+		if newest != nil && newest.NewestSegment.Last.Index >= storedIndex {
+			return
+		}
+	}
+}
+
+func TestAcceptedLossKeepsTheSegmentsBeforeALostOne(t *testing.T) {
+	t.Parallel()
+	for name, laterCount := range map[string]int{"newest": 0, "earlier": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, LogBytes: 16 << 20})
+			c.CreateVersionedBucket("intact-bucket")
+			c.fillSegment()
+			c.CreateVersionedBucket("lost-bucket")
+			for range 1 + laterCount {
+				c.fillSegment()
+			}
+			c.Kill("meta-1")
+			c.CorruptEveryCopy([]byte("lost-bucket"))
+			c.WipeMetadata()
+			c.Run("restore", "--accept-loss")
+			buckets := c.Run("bucket", "list")
+			require.Contains(t, buckets, "intact-bucket")
+			require.NotContains(t, buckets, "lost-bucket")
+		})
+	}
+}
 
 // The two other copies are corrupt too, so the replaced disk makes the repair read them.
 func TestCheckpointWithoutAValidCopyIsReplaced(t *testing.T) {

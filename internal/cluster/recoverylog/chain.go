@@ -45,6 +45,9 @@ type SegmentHeader struct {
 	Predecessor SegmentRef    `cbor:"2,keyasint,omitzero"`
 	// Checkpoint was the newest complete one when the segment was written.
 	Checkpoint CheckpointRef `cbor:"3,keyasint,omitzero"`
+	// Ancestors are some segments between Checkpoint and Predecessor, newest first. They lead past a lost segment, and
+	// need model.Format6.
+	Ancestors []SegmentRef `cbor:"1740,keyasint,omitempty"`
 }
 
 // Chain is what the index records of its segments and checkpoints. It is replaced, never modified.

@@ -14,10 +14,11 @@
 //   - Segment: The length of its header (4 bytes, big-endian), the CBOR `recoverylog.SegmentHeader`, and a CBOR array
 //     of consecutive log entries.
 //   - Segment header: The entry before its first one, the reference to its predecessor, and that to the newest
-//     complete checkpoint.
+//     complete checkpoint. From format 6 on, it also has the references to some earlier segments.
 //   - Checkpoint: A tar archive of the files of a Pebble checkpoint, as one S2 stream.
 //   - Checkpoint manifest: The CBOR `recoverylog.BlobList` of that stream, in blobs of its own. The reference to a
 //     checkpoint names these.
 //
-// The header of each frame in a tail file (package logtail) has the reference to the newest segment.
+// The header of each frame in a tail file (package logtail) has the reference to the newest segment. From format 6 on,
+// that repeats the segment's header, without those earlier segments.
 package recoverylog

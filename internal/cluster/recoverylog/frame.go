@@ -71,4 +71,7 @@ type SegmentRef struct {
 	// Blobs and Seals are those of the segment's object.
 	Blobs []model.BlobRef `cbor:"2,keyasint"`
 	Seals model.Seals     `cbor:"3,keyasint"`
+	// Header, unless nil, repeats that of the segment without its Ancestors, because no later segment leads past the
+	// newest one if that is lost. It needs model.Format6, and a reference in a SegmentHeader omits it.
+	Header *SegmentHeader `cbor:"1740,keyasint,omitempty"`
 }

@@ -39,6 +39,8 @@ type Reader struct {
 	Transport *rpc.Client
 	Disks     []Disk
 	Keys      []model.DataKey
+	// SkipsLostSegments makes OpenLog search for the segments before a lost one. Each lost one may take callTimeout.
+	SkipsLostSegments bool
 }
 
 // NewReader returns a reader of the nodes in placementMap that are up.

@@ -23,15 +23,16 @@ func (r *Reader) OpenLog(ctx context.Context, start model.EntryID, end *recovery
 	if start.Index > end.Last.Index {
 		return log, fmt.Errorf("%w: it ends at entry %d, before entry %d", ErrGap, end.Last.Index, start.Index)
 	}
-	segments, err := r.listSegments(ctx, end.NewestSegment, start.Index)
-	if err != nil {
-		return log, err
-	}
+	segments, failure := listSegments(end.NewestSegment, start.Index, r.SkipsLostSegments,
+		func(ref recoverylog.SegmentRef) (Segment, error) { return r.OpenSegment(ctx, ref) })
 	for _, segment := range segments {
 		if segment.Start.Index > position.Index {
 			return log, fmt.Errorf("%w: it lacks entries %d to %d", ErrGap, position.Index+1, segment.Start.Index)
 		}
 		log.segments, position = append(log.segments, segment), segment.Last
+	}
+	if failure != nil {
+		return log, failure
 	}
 	frames, err := r.readFrames(ctx, end.Cluster, position.Index, end.Last)
 	if err == nil {

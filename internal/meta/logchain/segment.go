@@ -16,6 +16,9 @@ import (
 // The header lies in the first sealed block, so a walk back along the chain reads only that.
 const headerLengthSize = 4
 
+// maxAncestorCount is the number of consecutive lost segments that a walk can pass.
+const maxAncestorCount = 8
+
 func encodeSegment(header recoverylog.SegmentHeader, entries []model.LogEntry) []byte {
 	encoded := codec.Marshal(header)
 	content := make([]byte, 0, headerLengthSize+len(encoded)+model.EstimateEncodedSize(entries))
@@ -123,19 +126,58 @@ func (r *Reader) OpenSegment(ctx context.Context, ref recoverylog.SegmentRef) (s
 	return segment, nil
 }
 
-// listSegments returns the segments up to newest that end after afterIndex, oldest first.
-func (r *Reader) listSegments(
-	ctx context.Context, newest recoverylog.SegmentRef, afterIndex uint64,
-) (segments []Segment, _ error) {
-	for next := newest; next.Last.Index > afterIndex; {
-		segment, err := r.OpenSegment(ctx, next)
-		if err != nil {
+// FindCheckpoint returns the checkpoint to which the segment that ref names leads.
+func (r *Reader) FindCheckpoint(ctx context.Context, ref recoverylog.SegmentRef) (recoverylog.CheckpointRef, error) {
+	if ref.Header != nil {
+		return ref.Header.Checkpoint, nil
+	}
+	segment, err := r.OpenSegment(ctx, ref)
+	return segment.Checkpoint, err
+}
+
+// listSegments returns the segments up to newest that end after afterIndex, oldest first. If open fails, it returns
+// that error, and with skipsLost also the segments before the earliest failure.
+func listSegments(
+	newest recoverylog.SegmentRef, afterIndex uint64, skipsLost bool,
+	open func(recoverylog.SegmentRef) (Segment, error),
+) (segments []Segment, failure error) {
+	for unread := []recoverylog.SegmentRef{newest}; len(unread) > 0 && unread[0].Last.Index > afterIndex; {
+		segment, err := open(unread[0])
+		switch {
+		case err == nil:
+			segments = append(segments, segment)
+			unread = append([]recoverylog.SegmentRef{segment.Predecessor}, segment.Ancestors...)
+		case !skipsLost:
 			return nil, err
+		case unread[0].Header != nil:
+			segments, failure, unread = nil, err, []recoverylog.SegmentRef{unread[0].Header.Predecessor}
+		default:
+			segments, failure, unread = nil, err, unread[1:]
 		}
-		segments, next = append(segments, segment), segment.Predecessor
 	}
 	slices.Reverse(segments)
-	return segments, nil
+	return segments, failure
+}
+
+// buildSegmentHeader returns the header of the segment that follows chain.Newest and begins after start.
+// knownAncestors, which may be empty, are those in the header of an earlier segment.
+func buildSegmentHeader(
+	chain *recoverylog.Chain, start model.EntryID, knownAncestors []recoverylog.SegmentRef,
+) recoverylog.SegmentHeader {
+	header := recoverylog.SegmentHeader{Start: start, Predecessor: chain.Newest, Checkpoint: chain.Complete}
+	header.Predecessor.Header = nil
+	candidates := []recoverylog.SegmentRef{chain.Former}
+	if chain.Former.Header != nil {
+		candidates = append(candidates, chain.Former.Header.Predecessor)
+	}
+	limit := chain.Newest.Last.Index
+	for _, ref := range append(candidates, knownAncestors...) {
+		if ref.Header = nil; ref.Last.Index < limit && ref.Last.Index > chain.Complete.Applied.Index &&
+			len(header.Ancestors) < maxAncestorCount {
+			header.Ancestors, limit = append(header.Ancestors, ref), ref.Last.Index
+		}
+	}
+	return header
 }
 
 // visitSegments passes the entries of each segment to visit, while it reads the next ones.

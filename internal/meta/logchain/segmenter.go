@@ -27,6 +27,8 @@ type segmenter struct {
 	log *changelog.Reader
 	// restart is the entry at Keeper.restartIndex.
 	restart model.EntryID
+	// ancestors are those in the header of the last segment that this keeper has written.
+	ancestors []recoverylog.SegmentRef
 	// cutAt is the time of the last segment.
 	cutAt time.Time
 	// missingSince is zero unless the next entry was found neither on a member nor in a tail file.
@@ -151,15 +153,21 @@ func (s *segmenter) writeRun(ctx context.Context, run Run) error {
 		return errors.New("the members have returned no log entry")
 	}
 	chain, last := s.Index.GetRecoveryChain(), run.GetLast()
-	header := recoverylog.SegmentHeader{Start: run.Start, Predecessor: chain.Newest, Checkpoint: chain.Complete}
+	header, added := buildSegmentHeader(chain, run.Start, s.ancestors), recoverylog.SegmentRef{Last: last}
+	if s.ancestors = header.Ancestors; s.Index.GetState().Format >= model.Format6 {
+		added.Header = new(header)
+		added.Header.Ancestors = nil
+	} else {
+		header.Ancestors = nil
+	}
 	list, err := writeBytes(ctx, s.Blobs, indexcmd.AddRecoveryBlob{SegmentEnd: last.Index},
 		encodeSegment(header, run.Entries))
 	if err != nil {
 		return err
 	}
+	added.Blobs, added.Seals = list.Blobs, list.Seals
 	err = s.commitStep(ctx, indexcmd.RecoveryLogStep{AddSegment: &indexcmd.AddSegment{
-		Segment: recoverylog.SegmentRef{Last: last, Blobs: list.Blobs, Seals: list.Seals}, Start: run.Start,
-		PredecessorEnd: chain.Newest.Last.Index, Checkpoint: chain.Complete.ID,
+		Segment: added, Start: run.Start, PredecessorEnd: chain.Newest.Last.Index, Checkpoint: chain.Complete.ID,
 	}})
 	if err == nil {
 		// A segment is added only once the addition of its predecessor is stored.

@@ -62,6 +62,7 @@ type Result struct {
 func (s Source) UseIndex(ctx context.Context, config index.Config, use func(Result) error) error {
 	r := &rebuild{Source: s}
 	r.reader.Transport, r.announcedAt = s.Transport, time.Now().Add(announcementPeriod)
+	r.reader.SkipsLostSegments = s.AcceptsLoss
 	if s.Backup.Directory == "" {
 		return r.useCheckpoint(ctx, config, use)
 	}
@@ -205,11 +206,10 @@ func (r *rebuild) completeIndex(ctx context.Context, rebuilt *index.Index) error
 }
 
 func (r *rebuild) installCheckpoint(ctx context.Context, rebuilt *index.Index) error {
-	newest, err := r.reader.OpenSegment(ctx, r.end.NewestSegment)
+	stored, err := r.reader.FindCheckpoint(ctx, r.end.NewestSegment)
 	if err != nil {
 		return err
 	}
-	stored := newest.Checkpoint
 	if stored.ID == 0 {
 		return fmt.Errorf("%w: its first checkpoint was never completed", logchain.ErrGap)
 	}

@@ -1,0 +1,53 @@
+package logchain
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
+)
+
+// buildSegments returns the segments that end at the entries 1 to count, by that index. The leader changes before the
+// one at electionIndex.
+func buildSegments(count, electionIndex uint64) (_ map[uint64]Segment, newest recoverylog.SegmentRef) {
+	segments, chain := map[uint64]Segment{}, &recoverylog.Chain{}
+	var ancestors []recoverylog.SegmentRef
+	for index := uint64(1); index <= count; index++ {
+		if index == electionIndex {
+			ancestors = nil
+		}
+		header := buildSegmentHeader(chain, chain.Newest.Last, ancestors)
+		segments[index] = Segment{SegmentHeader: header, Last: model.EntryID{Index: index}}
+		ancestors, header.Ancestors = header.Ancestors, nil
+		chain.Former, chain.Newest = chain.Newest, recoverylog.SegmentRef{Last: segments[index].Last, Header: &header}
+	}
+	return segments, chain.Newest
+}
+
+func TestWalkFindsTheSegmentsBeforeTheFirstLostOne(t *testing.T) {
+	segments, newest := buildSegments(30, 20)
+	require.Len(t, segments[30].Ancestors, maxAncestorCount)
+	for _, lostIndexes := range [][]uint64{
+		{1}, {2}, {15}, {29}, {30}, {4, 17, 30}, {18, 19}, {3, 4, 5, 6, 7, 8, 9, 10}, {5, 7, 9, 11, 13, 15},
+	} {
+		open := func(ref recoverylog.SegmentRef) (Segment, error) {
+			if slices.Contains(lostIndexes, ref.Last.Index) {
+				return Segment{}, ErrGap
+			}
+			return segments[ref.Last.Index], nil
+		}
+		found, err := listSegments(newest, 0, true, open)
+		require.ErrorIs(t, err, ErrGap)
+		require.Len(t, found, int(lostIndexes[0]-1), lostIndexes)
+		for position, segment := range found {
+			require.EqualValues(t, position+1, segment.Last.Index)
+			require.Nil(t, segment.Predecessor.Header)
+		}
+		found, err = listSegments(newest, 0, false, open)
+		require.ErrorIs(t, err, ErrGap)
+		require.Empty(t, found)
+	}
+}
