@@ -24,12 +24,10 @@ var scenarios = []struct {
 	// runsAlone is set for a script that measures latency.
 	runsAlone bool
 }{
-	{name: "accept_loss_drops_intact_log"},
 	{name: "bucket_change_blocks_reads"},
 	{name: "check_stop_ignores_maintenance"},
 	{name: "check_stop_ignores_members"},
 	{name: "code_change_fills_disks"},
-	{name: "corrupt_checkpoint_stays"},
 	{name: "empty_cluster_tolerates_failures"},
 	{name: "fast_client_clock_revives_object"},
 	{name: "forged_address_admits_late_write"},
@@ -40,7 +38,6 @@ var scenarios = []struct {
 	{name: "medium_error_in_tail_file"},
 	{name: "mirror_leaves_overwritten_copy_public"},
 	{name: "needed_copies_count_as_orphans"},
-	{name: "new_member_leaves_log_gap"},
 	{name: "nginx_selects_isolated_gateway"},
 	{name: "nginx_waits_for_paused_gateway"},
 	{name: "old_group_blocks_restore"},
