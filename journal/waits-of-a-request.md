@@ -39,6 +39,8 @@ The hosts withheld a fifth to a half of some machines' CPU time, and which machi
 
 The clients add a round trip and the generator's own delay. No request waited for admission, and the pacing by the scheduling delay was off in over 90% of the samples.
 
+The rows "before" are from a round-robin run, and the last one is from the second cluster.
+
 | Median machine; 90th percentile, % of the time | The store | Kernel and tunnels | Withheld | Idle | Disk busy |
 |---|--:|--:|--:|--:|--:|
 | Gateway, before | 18; 21 | 17; 18 | 20; 27 | 48; 63 | 0 |
@@ -115,7 +117,7 @@ The zone with two members was cut off, lost power 6 s later, and started again 3
 | Both changes, another leader | 0 of 4.4 million | 639; 496 | 25 to 58, and one second of 252 | 196, and 485 at 5 s after the start, when GET p99 was 471 |
 | Both changes, another leader, round-robin, away for 70 s | **182,043 of 6.8 million** | | | 266 |
 
-The GET p99 exceeded 50 ms in half or more of the seconds of each run, also before the cut. In the first run, the PUTs of the cut waited 0.5 s for the silent data nodes, and an election ended meanwhile.
+The GET p99 exceeded 50 ms in half or more of the seconds of each run, and in three runs already before the cut. In the first run, the PUTs of the cut waited 0.5 s for the silent data nodes, and an election ended meanwhile.
 
 - **The two stalls** stopped all commits for 1.1 and 2.0 s, 17 s apart, while reads went on. Nothing was logged. All three remaining members were needed, so one member's disk would explain them.
   They did not recur in the later runs, two of which logged every stage above 100 ms. The cause is unknown.
