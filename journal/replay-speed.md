@@ -41,6 +41,7 @@ Bytes say little about the time: the two logs above differ by 2.7 times in bytes
 
 A restore replays from the start of one upload until the end of the next. The former rule counted only from the end of the first until the start of the second. Now an upload starts when the commands since the newest checkpoint,
 together with those that its upload lasted, reach 75 million. That is 19.5 minutes at the worst rate above, and 2.6 hours of 8,000 writes a second. When this rule is due, uploads are not limited to half of the time.
+No run reached that limit. A build with a limit of 60,000 stored three checkpoints during 20 s at 8,000 commits a second, and then restored.
 
 The bound therefore holds while one upload lasts at most 37.5 million commands, or 78 minutes at 8,000 a second. That made the upload's speed matter. These alternating runs exported 280 MB into a store that discards each blob, as if there were many disks:
 
