@@ -2,7 +2,8 @@
 //
 // The event is a kernel timer, which arrives through the network poller like a message. A Go timer would itself be up
 // to a millisecond late. The delay includes steal by a hypervisor, throttling by a cgroup, competing processes and
-// SIGSTOP. It ends in user mode, because the kernel may throttle a thread only on its return from a system call.
+// SIGSTOP, and also this process's own work once that fills every core. It ends in user mode, because the kernel may
+// throttle a thread only on its return from a system call.
 package wakeup
 
 import (

@@ -247,8 +247,7 @@ func (d *Detector) DescribeSlowness(address string) string {
 		return ""
 	}
 	if slow.isStarved {
-		return fmt.Sprintf(
-			"its host withholds the CPU %.0f%% of the time, over twice as long as those of a majority",
+		return fmt.Sprintf("it waits for a CPU %.0f%% of the time, over twice as long as a majority does",
 			100**slow.withheldShare)
 	}
 	majorityDelay := d.members[slow.fasterMajority[len(slow.fasterMajority)-1]].getDelay()

@@ -204,7 +204,7 @@ func TestStarvedLeaderHandsOverToAMemberWithCPUTime(t *testing.T) {
 	require.Contains(t, g.hosts[2:], g.leader)
 	g.runWindows(2 * holdWindowCount)
 	require.Equal(t, 1, g.handoverCount)
-	require.Contains(t, g.leader.DescribeSlowness(g.hosts[0].address), "withholds the CPU 50% of the time")
+	require.Contains(t, g.leader.DescribeSlowness(g.hosts[0].address), "waits for a CPU 50% of the time")
 }
 
 func TestSlowDiskMovesLeadershipAmongStarvedMembers(t *testing.T) {
