@@ -43,3 +43,20 @@ The time until the status lists every data node as up, and keeps doing so. The m
 
 In the last row, the members were not scheduled for seconds at a time, so each new leader timed out. The idle data nodes alone need one of the two cores, and their retries take the other.
 Handshakes cannot fix that: the members need CPU time of their own.
+
+## The load of a fleet without answers
+
+That verdict was too early. The same cores had carried the fleet before the stop, so the fleet had to cost more during the outage than before it. An idle data node took 3 millicores, and one without answers 4.4.
+The members' profiles were up to 45% handshakes, and one data node had seven of them pending. [The bug's entry](bugs/late-heartbeats-multiply-calls.md) lists the five sources and their fixes.
+
+Three members and the data nodes share one core, and the members are stopped for 12 s. Other work loaded the machine. The figures are the seconds until the status lists every node as up.
+
+| Data nodes, and their idle load with the members | Before | All changes but the fewer announcements | All changes |
+|---|--:|--:|--:|
+| 160, about 70% of the core, members at niceness 10 | 37; 25; 36 | | 9; 9; 6 |
+| 200, about 85% | No status in 40 s, in four runs | The same, in two runs | 40, in one run |
+
+The first four changes lowered a waiting node to 3.0 to 3.3 millicores, but only while the members were stopped. Once they answered, the announcements took over. The four were not measured alone.
+
+With little idle time left, the scheduler gives the leader about 60 millicores where its heartbeats need 150. The scenario `reconnect_storm_starves_members` shows that.
+Longer heartbeat intervals for a starved leader, and fewer timers in an idle data node, were not tried.

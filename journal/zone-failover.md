@@ -119,3 +119,28 @@ runs on 32 AMD EPYC cores, with 4,000 requests/s of 1 to 4 KiB and the disks in 
 go build -o photostore ./cmd/photostore && go build -o zoneloss ./test/zoneloss
 sudo taskset -c 0-11 ./zoneloss ./photostore /dev/shm/zones --data-nodes 3000 --data-node-cpus 12-19:20-25:26-31 --start-interval 10ms --outage 7s
 ```
+
+## The confirmations of a returning zone
+
+At full size, commits took 0.5 to 0.8 s during a return. On five cores with 60 data nodes and 65,536 partitions, the leader's apply loop was busy for up to 0.43 s of a second at only 500 requests/s, with confirmations and moves.
+The 20 returning nodes shared one core there, which spread their confirmations. To get them at once, as from separate machines, 100 clients each sent 655 to three members, while another committed every 5 ms.
+Two bursts in each run, alternating, on a machine that other work loaded:
+
+| | Commit p50, ms | Commit p99, ms | Duration of the burst, s |
+|---|---|---|---|
+| Before | 224, 238; 428, 310; 349, 343; 167, 263 | 611, 470; 839, 668; 624, 512; 468, 539 | 0.5 to 0.8 |
+| 8 KiB of confirmations in the log at a time | 24, 23; 51, 45; 47, 58; 24, 22 | 102, 59; 131, 146; 205, 653; 110, 54 | 1.0 to 3.1 |
+
+The second and third run of each row shared their cores with the start of another cluster. The 653 ms were not explained.
+
+| Option | Verdict |
+|---|---|
+| Each data node paces its confirmations to its share of a budget | Rejected on paper. A single restarted node would take as long as a whole fleet |
+| Cheaper confirmations, such as one row for a node | Needs a new format, and the gateways would still fetch every changed partition |
+| The leader admits a bounded size at a time | Kept. It needs no rate, and delays nothing while few nodes confirm |
+
+**The limits are still missed on five cores, and the change gains nothing visible there.** In three alternating runs, the worst second of the return had a PUT p99 of 367, 350 and 520 ms before, and 305, 369 and 606 ms after.
+The GET p99 was 220 to 522 ms before, and 246 to 504 ms after. The returning zone has one saturated core in that setup, and the leader another. The scenario `zone_return_exceeds_latency_limits` shows this. The full size was not run again.
+
+The leader's other costs in 10 s of a return were 1.5 s for summarizing the whole map at each new epoch, and 0.8 s for building assignments. A gateway spent 0.3 s on new partition samplers. None of these was changed.
+Each change of health that marks a node as up also scans all partitions inside the apply loop.
