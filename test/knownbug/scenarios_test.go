@@ -41,6 +41,7 @@ var scenarios = []struct {
 	{name: "nginx_selects_isolated_gateway"},
 	{name: "nginx_waits_for_paused_gateway"},
 	{name: "old_group_blocks_restore"},
+	{name: "reconnect_storm_starves_members", runsAlone: true},
 	{name: "replaced_ssds_block_cold_start"},
 	{name: "restart_after_loss_of_zone"},
 	{name: "restore_without_write_quorum"},
@@ -49,6 +50,7 @@ var scenarios = []struct {
 	{name: "status_understates_log_quorum"},
 	{name: "stuck_member_counts_as_safe"},
 	{name: "wrong_cluster_id_looks_like_outage"},
+	{name: "zone_return_exceeds_latency_limits", runsAlone: true},
 }
 
 func TestKnownBugScenarios(t *testing.T) {
