@@ -287,8 +287,7 @@ func (t *Transaction) deleteBucket(id model.BucketID) error {
 	if bucket.Versioning != model.VersioningOff && t.Format >= model.Format5 {
 		t.deleteRow(rows.TableBucketLoss.EncodeNumber(uint64(id)))
 	}
-	delete(t.BucketsByID, id)
-	delete(t.BucketsByName, bucket.Name)
+	t.RemoveBucket(bucket)
 	t.changedBuckets[bucket.Name] = struct{}{}
 	t.recordBucketChange(bucket.Name)
 	t.recordRewindChange(bucket.Name, "")

@@ -10,7 +10,7 @@ import (
 
 // listBuckets answers indexquery.Query.ListBuckets. selected may be nil.
 func (v *View) listBuckets(selected *indexquery.BucketRange) (buckets []model.Bucket) {
-	names := v.ListBucketNames()
+	names := v.BucketNames
 	if selected != nil {
 		start, _ := slices.BinarySearch(names, max(selected.Prefix, selected.After+"\x00"))
 		names = names[start:]

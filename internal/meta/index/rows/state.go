@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"photostore/internal/cluster/change"
@@ -216,23 +215,15 @@ type ConfigRecords struct {
 	BucketsByName map[string]*model.Bucket
 	BucketsByID   map[model.BucketID]*model.Bucket
 	AccessKeys    map[string]*model.AccessKey
-	// bucketNames caches the result of ListBucketNames.
-	bucketNames atomic.Pointer[[]string]
-}
-
-// ListBucketNames returns the sorted keys of BucketsByName. Neither they nor the records may be modified afterwards.
-func (c *ConfigRecords) ListBucketNames() []string {
-	if c.bucketNames.Load() == nil {
-		c.bucketNames.Store(new(slices.Sorted(maps.Keys(c.BucketsByName))))
-	}
-	return *c.bucketNames.Load()
+	// BucketNames has the sorted keys of BucketsByName.
+	BucketNames []string
 }
 
 // Clone returns a copy whose maps may be modified.
 func (c *ConfigRecords) Clone() *ConfigRecords {
 	return &ConfigRecords{
 		BucketsByName: maps.Clone(c.BucketsByName), BucketsByID: maps.Clone(c.BucketsByID),
-		AccessKeys: maps.Clone(c.AccessKeys),
+		AccessKeys: maps.Clone(c.AccessKeys), BucketNames: slices.Clone(c.BucketNames),
 	}
 }
 
@@ -240,6 +231,19 @@ func (c *ConfigRecords) Clone() *ConfigRecords {
 func (c *ConfigRecords) AddBucket(bucket *model.Bucket) {
 	c.BucketsByName[bucket.Name] = bucket
 	c.BucketsByID[bucket.ID] = bucket
+	if index, isPresent := slices.BinarySearch(c.BucketNames, bucket.Name); !isPresent {
+		c.BucketNames = slices.Insert(c.BucketNames, index, bucket.Name)
+	}
+}
+
+// RemoveBucket removes bucket.
+func (c *ConfigRecords) RemoveBucket(bucket *model.Bucket) {
+	delete(c.BucketsByName, bucket.Name)
+	delete(c.BucketsByID, bucket.ID)
+	c.BucketNames = slices.DeleteFunc(c.BucketNames, func(name string) bool { return name == bucket.Name })
+	if len(c.BucketNames) == 0 {
+		c.BucketNames = nil // As after LoadState.
+	}
 }
 
 // FindBucket fails with model.CodeNoSuchBucket if no bucket has id.
