@@ -11,7 +11,7 @@ These are the key decisions. [All entries](entries.md) lists the smaller ones to
 | Area | Decisions |
 |---|---|
 | Consensus | [The Raft driver](raft-driver.md), [Quorum reads](quorum-reads.md), [Leader failover](leader-failover.md), [One cluster time](cluster-time.md), [Abandoned writes](attempt-rule.md) |
-| Recovery | [The recovery log](recovery-log.md), [An exact restore](exact-restore.md), [Taking back a mistake](forward-restore.md), [Raising the format](format-upgrade.md), [Format 6](format-6.md) |
+| Recovery | [The recovery log](recovery-log.md), [Its backpressure](log-backpressure.md), [An exact restore](exact-restore.md), [Taking back a mistake](forward-restore.md), [Raising the format](format-upgrade.md), [Format 6](format-6.md) |
 | The index | [Its layout](index-layout.md), [Its size](index-size.md), [The serial path of a commit](apply-path.md), [An index that exceeds memory](index-beyond-memory.md) |
 | Placement | [The planner](placement-planner.md), [Counting copies from evidence](safety-from-evidence.md), [The reconcile loop](reconcile-loop.md), [Surviving a zone](zone-failover.md) |
 | Data nodes | [Segment writes](segment-writes.md), [One queue for each disk](disk-queue.md), [The flash cache](flash-cache.md), [The upload log](upload-log.md), [Write slots](write-slots.md), [The disks' time](disk-time.md) |
@@ -19,4 +19,4 @@ These are the key decisions. [All entries](entries.md) lists the smaller ones to
 | Gateways | [The transport](transport.md), [The HTTP server](http-server.md), [Admission control](admission-control.md), [Fair shares](fair-shares.md), [Slow clients](slow-clients.md) |
 | S3 features | [The S3 subset](s3-subset.md), [Policies](policy-evaluator.md), [Events](event-delivery.md), [The mirror](mirror.md) |
 | Tests | [Deterministic simulation](simulation.md), [Checking histories](history-checker.md), [Emulated hard disks](emulated-hard-disks.md) |
-| Measurements | [Releases side by side](performance-tables.md), [The fleet](fleet.md), [Where a fleet's time goes](time-of-a-fleet.md), [A fleet's size](fleet-sizing.md) |
+| Measurements | [Releases side by side](performance-tables.md), [The fleet](fleet.md), [Where a fleet's time goes](time-of-a-fleet.md), [The waits of a request](waits-of-a-request.md), [A fleet's size](fleet-sizing.md) |

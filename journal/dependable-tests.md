@@ -101,7 +101,7 @@ The race detector covers the long seeded tests outside the index and salvage aga
 | `TestAPI/SelfCopyOfDeletedSourceFailsPrecondition` | It repeated an identical PUT, and a late one looks like an abandoned attempt | Each round has another body. The refusal itself is a known issue |
 | `TestNginxDropsAnUploadAbandonedDuringALinkStall`, on 0.5.0 | nginx could read the whole body before the client's FIN arrived. It then rightly ended the request, and the link saw a part. A pause of 0.3 s before the FIN reproduces that. Load and larger kernel buffers, the first guesses, do not | The test sends until nginx stops reading, and passes with that pause |
 | `TestOverwritesOfSmallBlobsOnAHardDiskWithoutHoles`, with the race detector on busy cores | Its estimate of 55.7 s became 60.2 s in a run that was 80 times slower. That the store's clock split its commits is inferred | It runs on virtual time with the same estimate, and without the race detector, since it has one goroutine |
-| `TestCodedObjects`, in one of two runs with the race detector | An internal upload of `finish-restore` was idle for more than the test's grace period of 4 s. That it was decoding a blob of 8 MiB is inferred | The package runs only without the race detector again |
+| `TestCodedObjects`, in one of two runs with the race detector | An internal upload of `finish-restore` was idle for more than the test's grace period of 4 s. That it was decoding a blob of 8 MiB is inferred | The product [renews such an upload](bugs/upload-renewal.md) for the whole transfer |
 | `bench-metadata.sh` and `bench-restore.sh`, in every run | The bulk load, which only benchmarks use, created its bucket outside a command, and the checks of a restore read the current command | The load creates the bucket by a command. `TestBulkLoad` covers it |
 | `TestCorruptReplicaIsNeverServed` got status 200 after it had corrupted every copy | One of 160 runs at eight clusters for each core repeated it. Every node held the object twice, the harness corrupted only the first record of a file, and the GET returned the right bytes. That the gateway had written again after a stale placement is inferred. A compaction had also moved one node's records. Pauses and slow syncs, the first guesses, cause no second record | The harness corrupts every occurrence, and the case runs before any repair has left garbage. Another test that assumed exactly three holders now waits for them |
 | `TestReplicaCountChangesUnderLoad`, and a stall of 4 s at a load average of 200 | Unknown. Neither left an assertion or a trace, and neither was reproduced | None beyond the new arrangement |
@@ -112,5 +112,5 @@ The race detector covers the long seeded tests outside the index and salvage aga
 An independent review read the last changes to the tests, and found these gaps. They are open.
 
 - Three scenarios of fixed bugs were replaced by narrower unit tests. None runs `check-erased` on a tag that an undo returned. The lagging mirror has no case of a version that was made private, and no anonymous GET. MinIO's answer to a delete is a mocked 404.
-- `scripts/race-exclusions.txt` excludes much more than release 0.5.0 did. It excludes all of `test/coding` for a timeout in one test, so no race detector runs on that package's clusters.
+- `scripts/race-exclusions.txt` excludes much more than release 0.5.0 did.
 - Virtual time probably hides the writes that a timer causes from the blob store's test of overwrite cost. Its thresholds are unchanged.

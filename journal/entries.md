@@ -11,6 +11,9 @@
 - [An exact restore, and salvage as an export](exact-restore.md)
 - [When a restore may call an index exact](end-of-the-log.md)
 - [Taking back a mistake without rewinding the index](forward-restore.md)
+- [Keeping every entry of the recovery log](log-backpressure.md)
+- [What "can restore" rests on](recoverability-audit.md)
+- [The replay of a restore](replay-speed.md)
 
 ## Erasure coding and copies
 
@@ -115,6 +118,7 @@
 - [A full upload log](full-upload-log.md)
 - [Uploads on the SSD first](upload-log.md)
 - [Where the hard disks' time goes](disk-time.md)
+- [Hard disks on other feeds, and beyond their capacity](disk-overload.md)
 - [Write slots, and frames on busy disks](write-slots.md)
 
 ## Gateways and the transport
@@ -233,3 +237,5 @@
 - [History check of release 0.5.0](history-check-of-0.5.0.md)
 - [Checks of events, policies, sessions, locks, quotas, inventories and shared copies](checks-of-the-pipeline-features.md)
 - [Where the time of a fleet goes](time-of-a-fleet.md)
+- [Where the time goes at 940b3608](time-at-full-size.md)
+- [The waits of a request at full size](waits-of-a-request.md)

@@ -24,6 +24,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [`bucket list` missed a version that was backdated later](bucket-list-misses-backdated-version.md)
 - [ListBuckets ignored `bucket-region`](bucket-region-ignored.md)
 - [Bucket settings exceeded a member's memory](bucket-settings-exceed-member-memory.md)
+- [Log nodes overwrote entries that no segment held](bulk-deletes-open-a-log-gap.md)
 - [Vnodes move among equal, healthy disks](busy-disks-defeat-steering.md)
 - [The nginx cache took a replaced photo for the former one](cache-validators.md)
 - [A restore loses the deletes and other changes that follow the backup](changes-after-the-backup.md)
@@ -37,6 +38,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [After an upgrade, `check-erased` named a tag that no blob held](check-erased-names-unsealed-tag.md)
 - [`check-erased` skipped an archive behind a symbolic link](check-erased-skips-linked-archive.md)
 - [`check-stop` allowed stopping the last source](check-stop-allowed-last-source.md)
+- [An election restarted the upload of a checkpoint](checkpoint-upload-and-elections.md)
 - [After a kill during its start, a member called its intact index corrupt](checkpoint-without-manifest.md)
 - [`clock set` accepted the clock of one slow host](clock-set-accepts-one-slow-host.md)
 - [Skew between gateways made an overwritten upload current after a restore](clock-skew-reorders-uploads.md)
@@ -51,6 +53,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Acknowledged conditional uploads were not copied back](conditional-upload-not-copied-back.md)
 - [`member confirm` did not end an outage if the same log nodes were chosen again](confirm-awaits-rolled-back-nodes.md)
 - [Writes behind nginx deadlocked at the connection limit](confirmations-deadlock-at-connection-limit.md)
+- [Commits waited behind the confirmations of a returning zone](confirmations-delay-commits.md)
 - [A hung console showed an old outage, with a new time](console-shows-old-outage.md)
 - [A backup between salvage and the copy back returned a re-encrypted upload twice](continued-restore-duplicates-reencryption.md)
 - [A continued restore took the kind of the restore that continued it](continued-restore-loses-its-kind.md)
@@ -62,6 +65,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A backup or snapshot stayed with a source whose disk had become very slow](copy-stays-with-slow-member.md)
 - [A corrected slow clock stays in a stopped mirror's lag](corrected-slow-clock-ages-stopped-mirror.md)
 - [One corrupt block made a member exit after every start](corrupt-block-crash-loop.md)
+- [A checkpoint whose last copy was corrupt was not replaced](corrupt-checkpoint-stays.md)
 - [A member with a corrupt log exited before the others had elected a leader](corrupt-member-exits-before-election.md)
 - [A crash just after a membership change left no leader](crash-after-member-change.md)
 - [A damaged checkpoint blocked all retention](damaged-checkpoint-blocks-retention.md)
@@ -83,16 +87,19 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [finish-restore created a deleted bucket again](deleted-bucket-returns.md)
 - [A new object passed the date conditions of a deleted one](deleted-date-is-forgotten.md)
 - [After `clock set`, date conditions missed the change of a deleted key](deleted-key-hides-change-after-clock-set.md)
+- [Deleting versions below a large object stalled the members](deletes-below-a-large-object.md)
 - [A key that may not delete destroyed objects by overwriting them](deny-deletes-key-overwrites.md)
 - [A member that was known to differ stopped the intact leader](differing-member-disputes-checksum.md)
 - [Members kept answering when no majority agreed on a checksum](disputed-checksum.md)
 - [One key's XML bodies got those of other keys refused](document-pool-without-shares.md)
 - [A zone without a copy, and wrong advice after the loss of two zones](domains-without-a-copy.md)
+- [Slow downloads of a large object took a gateway far above its memory](downloads-each-keep-a-manifest.md)
 - [The gate refused requests of a backlog that was draining](draining-backlog-refused.md)
 - [A draining gateway committed an upload that nginx had held](draining-gateway-skips-confirmation.md)
 - [drop-lost took a replaced disk for an empty one](drop-lost-ignores-replaced-disks.md)
 - [finish-restore dropped the objects of nodes that restarted](drop-without-an-answer.md)
 - [A late disk lost the objects that were written after the restore](dropped-upload-of-the-new-lineage.md)
+- [A dry run of a restore never ended under load](dry-run-under-load.md)
 - [An empty or repeated argument selected other objects](empty-or-repeated-selection.md)
 - [An empty path meant the working directory](empty-path-is-working-directory.md)
 - [An upload with `Content-Encoding: my-aws-chunked` was refused](encoding-contains-aws-chunked.md)
@@ -110,6 +117,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A tag with U+FFFF kept a mirror's copy public](failed-update-keeps-copy-public.md)
 - [A restore made a failed upload current](failed-upload-copied-back.md)
 - [The record of a failed write revived a deleted blob](failed-write-revived-blob.md)
+- [A failover waited for a member that was behind](failover-waits-for-a-lagging-member.md)
 - [With a data node down, a PUT that got 503 replaced the object after a restore](failure-record-needs-every-owner.md)
 - [`check-erased` passed a backup that a fast clock had dated](fast-backup-clock-passes-check-erased.md)
 - [A fast follower made a new backup 20 hours old](fast-follower-overstates-backup-age.md)
@@ -147,6 +155,8 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [HAProxy could not return an object with many metadata fields](haproxy-header-count.md)
 - [HAProxy dropped the request after an early refusal](haproxy-hides-close.md)
 - [A header that stalled got status 400](header-timeout-status.md)
+- [A held attempt took effect after its retry had been answered](held-attempt-follows-its-retry.md)
+- [A PUT whose body a proxy held revived a deleted object](held-body-revives-object.md)
 - [A long release name left the storage nodes without pods](helm-long-name-creates-no-pods.md)
 - [A `helm upgrade` that added zones deleted every node](helm-upgrade-deletes-the-nodes-of-a-zone.md)
 - [Huge pages let a metadata node exceed `--memory`](huge-pages-exceed-memory.md)
@@ -167,10 +177,12 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [copy-back --keys published private objects](keys-publish-private-copy.md)
 - [copy-back --keys replaced a version with an older one](keys-revert-newer-version.md)
 - [Labels and disk identities](labels-and-disk-identity.md)
+- [One large entry stopped all changes while other files filled the log nodes' disks](large-entry-blocks-a-full-tail.md)
 - [After a fork, a late disk revived deleted versions](late-disk-after-fork.md)
 - [After an upgrade during a restore of 0.2.0, late disks erased uploads](late-disk-erases-uploads-after-old-restore.md)
 - [A late disk revived a purged key in a recreated bucket](late-disk-revives-purged-key.md)
 - [Late disks left acknowledged multipart uploads as `incomplete`](late-disks-leave-multipart-upload-incomplete.md)
+- [Data nodes loaded a slow group more than a healthy one](late-heartbeats-multiply-calls.md)
 - [A request that had waited for the gateway looked new](late-request-dates.md)
 - [A write that was held across the end of an upgrade brought back a deleted key](late-write-across-the-rise-of-the-format.md)
 - [Restoring an older and then a newer backup destroyed a multipart object](later-backup-drops-salvaged-copies.md)
@@ -180,15 +192,18 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A learner's clock changed a mirror's lag](learner-clock-misreports-mirror.md)
 - [A learner counted toward the majority that rules out a rollback](learner-confirms-a-term.md)
 - [A client's edit widened a lifecycle rule to the whole bucket](lifecycle-filter-without-and.md)
+- [Lifecycle rules took a member above its memory](lifecycle-rules-exceed-member-memory.md)
 - [Limits of the signature protocols](limits-of-signatures.md)
 - [A link that queued without loss was not bounded](link-queues-without-loss.md)
 - [An undo to a version's listed time removed that version](listed-time-precedes-its-version.md)
 - [Slow readers of listings exceeded a gateway's memory](listings-exceed-gateway-memory.md)
+- [A flood of ListBuckets or ListMultipartUploads unseated the leader](listings-unseat-the-leader.md)
 - [A hung SSD at a start, and an upgrade on full disks](log-directory-and-full-disks.md)
 - [A log directory in memory lost acknowledged uploads](log-directory-in-memory.md)
 - [The state of a log directory kept a disk's photos offline](log-directory-stops-the-start.md)
 - [The log nodes were chosen by the reports of former processes](log-nodes-from-former-reports.md)
 - [One lost blob kept its partition from moving](lost-blob-blocks-partition.md)
+- [`restore --accept-loss` dropped the segments before a lost one](lost-segment-hides-earlier-ones.md)
 - [A failed sync on a metadata node could lose its error text](lost-sync-error.md)
 - [Damage to one member's older write-ahead log made the data nodes delete acknowledged objects](lost-write-ahead-log.md)
 - [A lower replica count kept a corrupt copy and deleted the intact ones](lower-replica-count-keeps-corrupt-copy.md)
@@ -300,6 +315,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A multipart upload of a key with a control character failed](multipart-response-invalid-xml.md)
 - [Writes that had waited for an election got a needless 503](needless-refusals-across-elections.md)
 - [A new leader allowed uploads for a moment although a metadata disk was full](new-leader-ignores-full-disk.md)
+- [A leader on a new disk left a gap in the recovery log](new-leader-skips-entries.md)
 - [nginx announced keep-alive after an early refusal](nginx-false-keep-alive.md)
 - [An upload that its client had abandoned undid later writes behind nginx](nginx-hides-close.md)
 - [Writes left nginx's ports in TIME_WAIT](nginx-keeps-time-wait.md)
@@ -312,6 +328,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A mirror left a public version of a photo that was made private](noncurrent-copy-stays-public.md)
 - [A `Deny` with `NotPrincipal` denied no access key](not-principal-with-the-account.md)
 - [`version-id-marker=null` repeated versions](null-version-marker.md)
+- [A backup of format 4 was restored although frames were lost](old-backup-hides-lost-frames.md)
 - [A backup from before the upgrade was restored over a newer checkpoint](old-backup-overrides-a-newer-checkpoint.md)
 - [An old disk erased the last copies](old-disk-erased-last-copies.md)
 - [One old disk of a removed member fenced a healthy group](old-disk-of-removed-member-fences-group.md)
@@ -337,6 +354,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Pipelined writes of one key got 503](pipelined-writes-refused.md)
 - [The destination's policy published a deleted object during `--delete-delay`](policy-publishes-delayed-copy.md)
 - [The preview of a restore ignored the end of a stale backup's log](preview-ignores-log-tail.md)
+- [A prompt upload of the JavaScript SDK counted as a held attempt](prompt-upload-counts-as-late.md)
 - [A GET returned a deleted object after one metadata disk was rolled back](quorum-read-from-unconfirmed-term.md)
 - [A raised date misled `undo`, the copy back and `check-erased`](raised-date-misleads-undo-and-salvage.md)
 - [A read-only disk never registered](read-only-disk-never-registered.md)
@@ -417,10 +435,13 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Two retired nodes that were switched off disabled the outcome `incomplete`](retired-nodes-disable-incomplete.md)
 - [An active node was called retired](retired-verdict-for-active-node.md)
 - [A retirement left stripes that survived no host failure](retirement-crowds-stripes.md)
+- [A retransmitted write of a closed socket undid a later one](retransmitted-write.md)
+- [A retry with an earlier date did not refuse its first attempt](retry-with-earlier-date.md)
 - [A restarted metadata group waited for dead nodes whose addresses were reused](reused-addresses-block-restarted-group.md)
 - [A revoked key finished its requests](revoked-key-finishes-requests.md)
 - [The rollback check ignored a witness that had been down](rollback-check-ignores-returned-witness.md)
 - [`restore --until` dropped an object that was later copied onto itself](rollback-drops-self-copy.md)
+- [Log nodes that were rolled back in turn lost the frames](rolled-back-tails-lose-frames.md)
 - [Documents differed from Amazon S3's in values that clients act on](s3-document-values.md)
 - [The status was `SAFE` while a metadata node was down](safe-with-learner-down.md)
 - [A salvaged upload gets another version ID](salvage-changes-version-ids.md)
@@ -440,6 +461,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A second restore lost an upload of 0.1.0 that had the content of an older version](second-restore-loses-reverting-upload-of-format-1.md)
 - [A member downloaded the whole index again after installing it](second-snapshot-download.md)
 - [A refused second start made the running member discard its index](second-start-removes-checkpoints.md)
+- [Segments filled small disks for good](segments-fill-small-disks.md)
 - [A copy onto itself differed from the manual](self-copy-answers.md)
 - [A copy onto itself evaded a key's restrictions](self-copy-evades-restrictions.md)
 - [A large copy onto itself outlasts the client's read timeout](self-copy-outlasts-read-timeout.md)
@@ -469,6 +491,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A stale disk revived objects of release 0.1.0 that were deleted before the backup](stale-disk-revives-format-1-objects.md)
 - [One stale `--meta` entry selected another cluster](stale-meta-entry.md)
 - [A stalled spool disk blocks its transfers (a limit)](stalled-spool.md)
+- [A leader with half of its CPU time kept its role](starved-leader-keeps-its-role.md)
 - [`status` said "start them again" of members that ran with a corrupt index](status-calls-corrupt-members-stopped.md)
 - [During a restore, status called unsearched disks safe to switch off](status-gives-up-unsearched-disks.md)
 - [The status said that writes work while the former log nodes blocked them](status-ignores-the-former-log-nodes.md)
@@ -476,6 +499,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A stopped mirror's report covered later deletes after a clock correction](stopped-mirror-covers-later-deletes.md)
 - [A stopping gateway dropped a write without an answer](stopping-gateway-drops-write.md)
 - [The intact members of an undecodable stripe kept one copy](survivors-of-undecodable-stripe.md)
+- [The tail file kept a log directory above its size](tail-file-exceeds-log-size.md)
 - [A takedown policy at the destination blocked the mirror](takedown-policy-blocks-mirror.md)
 - [A third restore duplicated a re-encrypted upload](third-restore-duplicates-reencrypted-upload.md)
 - [A TLS alert made an abandoned request look new](tls-alert-hides-delay.md)
@@ -520,6 +544,8 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [An upgrade stalled a running archive of the older release](upgrade-stalls-archive.md)
 - [An upload that was dropped twice in one restore was salvaged only once](upload-dropped-twice.md)
 - [The expiry of a completed upload left its key in the Raft log](upload-expiry-logs-an-erased-key.md)
+- [An upload was refused after a change of tags and a PUT](upload-overtaken-by-edit-and-write.md)
+- [An internal upload expired while its transfer was running](upload-renewal.md)
 - [`member verify` passed a member whose files it had not read](verification-that-did-not-run.md)
 - [`member verify` never ended if all indexes differed](verify-waits-without-majority.md)
 - [A user's text became a further field of a Version 2 URL](version-2-field-injection.md)
