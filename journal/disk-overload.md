@@ -89,6 +89,23 @@ This feed was meant for the last comparison only, but an earlier series on it le
 
 The default feed at 1,700 requests/s had 41 and 58 ms afterwards, in one run.
 
+## Results without an SSD
+
+`scripts/bench-overload.sh disks`, with clients that retry, on 10 or 12 cores beside two other clusters. The versions alternated. Each overload lasts 15 s, so its start decides the p99.
+
+| Offered | Version | Successful requests/s | MB/s of GETs and PUTs | GET p50, ms | GET p99, ms |
+|--:|---|---|---|---|---|
+| 1.2 | Before | 636; 687; 670 | 142; 145; 144 | 643; 463; 553 | 2,408; 1,802; 1,384 |
+| | After | 685; 695; 685 | 143; 145; 144 | 496; 393; 451 | 1,163; 897; 926 |
+| 2.5 | Before | 1,025; 1,007; 1,057 | 172; 175; 178 | 160; 410; 344 | 2,343; 2,261; 2,343 |
+| | After | 1,016; 1,003; 1,009 | 174; 171; 170 | 59; 76; 102 | 1,532; 1,606; 1,499 |
+| 5 | Before | 1,688; 1,694; 1,716 | 215; 216; 222 | 7; 3; 3 | 2,089; 2,064; 2,277 |
+| | After | 1,628; 1,659; 1,688 | 206; 210; 212 | 2; 2; 2 | 1,188; 1,155; 1,012 |
+
+The shorter queues cost about 4% of the bytes at five times the capacity. At 1.2 times, 844 to 2,833 attempts were refused instead of 0 to 501, and in one run 81 requests failed after their retries.
+
+An earlier series of the first two changes ran while the host withheld a third of the CPU time. Its worst run served 75% of the capacity at 1.2 times, and had a GET p99 of 5 s at five times. Starved cores were not examined further.
+
 ## Costs, and what stands in the way
 
 - An excess that lasts for 2 s and would have drained later now causes refusals, where it caused waits of up to 2.5 s.
