@@ -42,3 +42,24 @@ Checkpoints get only a quarter of the headroom. One that fills the disks while i
 
 A full cluster whose checkpoint does not fit keeps its segments. With 1 GiB on each disk, that lasts for millions of deletes, and real ones free space after the grace period. Deletes of absent keys can use it up, and so can the
 clock's entries if the cluster stays full for months. Deletes then need new space. No finite log avoids that without a gap.
+
+## Cost
+
+`scripts/bench-main-job.sh --concurrency 128` ran with two cores for the servers and two for the generator. Other work kept the machine's load average between 50 and 150, and the runs are in the order of time.
+
+| Series | Requests/s | CPU of the servers for a request, µs |
+|---|---|---|
+| 50,000 photos, 12 s | old 4,042, new 3,856, old 3,685, new 3,368, old 3,412, new 2,541 | 479, 495, 519, 569, 551, 692 |
+| 10,000 photos, 8 s | new 4,432, old 4,240, old 4,748, new 5,237, new 4,793, old 6,209 | 430, 448, 390, 371, 406, 317 |
+
+The new program was slower in four of six pairs. In the first series it always ran second while the machine got slower, and one program's own runs differ by up to 46% within a series.
+These runs therefore neither show a cost nor exclude one. That needs a quiet machine.
+
+Six clients sent DeleteObjects of 1,000 keys for 10 s, on the same four cores. No key failed.
+
+| `--log-size` and key | Old, keys/s | New, keys/s |
+|---|---|---|
+| 1 GiB, 1,000 bytes | 14,538, 19,110, 20,256 | 15,648, 17,290, 19,134 |
+| 16 MiB, 100 bytes | 39,264 | 38,148 |
+
+The first pair of each row preceded the removal of the polling. Ten seconds hardly fill the larger file, so only the second row can show the rate of the segments.

@@ -96,10 +96,6 @@ def create_bucket(cluster: Cluster, bucket: str) -> None:
     wait_until(lambda: Connection(cluster).send_request("PUT", f"/{bucket}")[0] == 200, 60, "CreateBucket")
 
 
-def encode_deletes(keys: list[str]) -> bytes:
-    return ("<Delete><Quiet>true</Quiet>" + "".join(f"<Object><Key>{key}</Key></Object>" for key in keys) + "</Delete>").encode()
-
-
 def time_request(connection: Connection, *arguments: Any, **keywords: Any) -> str:
     """Returns the outcome of one request, followed by its duration."""
     start_time = time.monotonic()
