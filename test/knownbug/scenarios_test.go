@@ -24,10 +24,12 @@ var scenarios = []struct {
 	// runsAlone is set for a script that measures latency.
 	runsAlone bool
 }{
+	{name: "accept_loss_takes_ambiguous_second"},
 	{name: "bucket_change_blocks_reads"},
 	{name: "check_stop_ignores_maintenance"},
 	{name: "check_stop_ignores_members"},
 	{name: "code_change_fills_disks"},
+	{name: "data_node_secret_controls_cluster"},
 	{name: "empty_cluster_tolerates_failures"},
 	{name: "fast_client_clock_revives_object"},
 	{name: "forged_address_admits_late_write"},
@@ -37,6 +39,7 @@ var scenarios = []struct {
 	{name: "lost_ssds_lose_recent_changes"},
 	{name: "medium_error_in_tail_file"},
 	{name: "mirror_leaves_overwritten_copy_public"},
+	{name: "moved_returned_object_counts_as_erased"},
 	{name: "needed_copies_count_as_orphans"},
 	{name: "nginx_selects_isolated_gateway"},
 	{name: "nginx_waits_for_paused_gateway"},
@@ -44,11 +47,16 @@ var scenarios = []struct {
 	{name: "reconnect_storm_starves_members", runsAlone: true},
 	{name: "replaced_ssds_block_cold_start"},
 	{name: "restart_after_loss_of_zone"},
+	{name: "restore_leaves_one_log_node"},
 	{name: "restore_without_write_quorum"},
+	{name: "rewritten_version_counts_as_lost"},
+	{name: "salvaged_bucket_lacks_deny"},
 	{name: "slow_host_expires_first_uploads"},
+	{name: "slow_zone_delays_uploads", runsAlone: true},
 	{name: "status_reports_blocked_moves"},
 	{name: "status_understates_log_quorum"},
 	{name: "stuck_member_counts_as_safe"},
+	{name: "sync_omits_file"},
 	{name: "wrong_cluster_id_looks_like_outage"},
 	{name: "zone_return_exceeds_latency_limits", runsAlone: true},
 }

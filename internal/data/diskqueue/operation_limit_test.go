@@ -1,12 +1,14 @@
 package diskqueue
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/base/diskmodel"
+	"photostore/test/knownbug"
 )
 
 func (f *modelFixture) stallDisk(duration time.Duration) {
@@ -16,8 +18,8 @@ func (f *modelFixture) stallDisk(duration time.Duration) {
 }
 
 // runCappedRepair runs 40 reads a second and a repair on a fast disk that a hypervisor stops for the rest of each
-// interval in which it has served its share of 150 operations a second. The results omit the first second.
-func runCappedRepair(duration time.Duration) (maxReadLatency time.Duration, copiesPerSecond float64) {
+// interval in which it has served its share of 150 operations a second. The results omit the warmup.
+func runCappedRepair(duration, warmup time.Duration) (maxReadLatency time.Duration, copiesPerSecond float64) {
 	const interval, operationLimit, readInterval = 200 * time.Millisecond, 30, 25 * time.Millisecond
 	f := newModelFixture(solidStateProfile)
 	start, operationCount, copyCount := f.now, 0, 0
@@ -31,7 +33,7 @@ func runCappedRepair(duration time.Duration) (maxReadLatency time.Duration, copi
 		isCopying = true
 		f.submitOperation(Operation{Class: Repair, Bytes: thumbnailBytes}, func(error) {
 			countOperation()
-			if isCopying, copyAt = false, f.now+f.ReserveOperation(f.now, Repair); f.now-start >= time.Second {
+			if isCopying, copyAt = false, f.now+f.ReserveOperation(f.now, Repair); f.now-start >= warmup {
 				copyCount++
 			}
 		})
@@ -46,19 +48,28 @@ func runCappedRepair(duration time.Duration) (maxReadLatency time.Duration, copi
 		if submittedAt := f.now; (f.now-start)%readInterval == 0 {
 			f.ReserveOperation(f.now, ClientRead)
 			f.submitOperation(Operation{Bytes: thumbnailBytes}, func(error) {
-				if countOperation(); submittedAt-start >= time.Second {
+				if countOperation(); submittedAt-start >= warmup {
 					maxReadLatency = max(maxReadLatency, f.now-submittedAt)
 				}
 			})
 		}
 	}
-	return maxReadLatency, float64(copyCount) / (duration - time.Second).Seconds()
+	return maxReadLatency, float64(copyCount) / (duration - warmup).Seconds()
 }
 
 func TestRepairLeavesTheReadsTheirOperationsOfACappedDisk(t *testing.T) {
-	maxReadLatency, copiesPerSecond := runCappedRepair(10 * time.Second)
+	maxReadLatency, copiesPerSecond := runCappedRepair(10*time.Second, time.Second)
 	require.Less(t, maxReadLatency, 10*time.Millisecond)
 	require.Greater(t, copiesPerSecond, 65.0)
+}
+
+// The queue measures the limit again after each limitLifetime, in the same way as at the start.
+func TestKnownBugMeasurementOfACappedDiskDelaysReads(t *testing.T) {
+	var violation error
+	if maxReadLatency, _ := runCappedRepair(2*time.Second, 0); maxReadLatency > 50*time.Millisecond {
+		violation = fmt.Errorf("a read takes %s while the queue measures the limit", maxReadLatency)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestPausesOfAnUncappedDiskDoNotSlowTheRepair(t *testing.T) {

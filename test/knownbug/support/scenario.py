@@ -3,6 +3,7 @@
 The last line of a scenario starts with "BUG: " if its bug shows, with "OK: " if it does not, and with "ERROR: " if it could not run.
 The flag --control omits the trigger of the bug.
 """
+import datetime
 import os
 import signal
 import socket
@@ -52,6 +53,14 @@ def wait_until_listening(host: str, port: int) -> None:
             return probe.connect_ex((host, port)) == 0
 
     wait_until(is_listening, 30, f"the start of {host}:{port}")
+
+
+def mark_time() -> str:
+    """Returns a time between the earlier and the later requests, for a flag such as --until."""
+    time.sleep(0.1)  # The cluster time follows this host's clock only approximately.
+    marked_time = datetime.datetime.now(datetime.UTC)
+    time.sleep(0.1)
+    return marked_time.strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
 def get_error(function: Callable[..., Any], **arguments: Any) -> str | None:
