@@ -2,7 +2,6 @@ package restore
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"testing"
 
@@ -15,21 +14,8 @@ import (
 	"photostore/test/harness"
 )
 
-// writeLogBytes commits deletes of absent keys, which are random because frames may be compressed.
-func (c *recoverableCluster) writeLogBytes(byteCount int) {
-	const keyBytes = 1000
-	keys := make([]string, byteCount/keyBytes)
-	for index := range keys {
-		for len(keys[index]) < keyBytes-30 {
-			keys[index] += rand.Text()
-		}
-	}
-	harness.DeleteKeys(c.t, c.photos, keys)
-}
-
 func TestDryRunBuildsOneIndexAlthoughItsFramesAreOverwrittenMeanwhile(t *testing.T) {
-	const logBytes = 16 << 20
-	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, LogBytes: logBytes})
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, LogBytes: minLogBytes})
 	c.makeChanges("photo")
 	client := c.ConnectMetadata()
 	placementMap, err := client.RefreshMap(t.Context())
@@ -52,7 +38,7 @@ func TestDryRunBuildsOneIndexAlthoughItsFramesAreOverwrittenMeanwhile(t *testing
 				cancel(errors.New("the checkpoint was downloaded again"))
 				return
 			}
-			c.writeLogBytes(logBytes * 3 / 2)
+			c.sendLargestBatches(c.photos, largestBatchesPerLog*3/2+1)
 			acknowledgedIndex = model.LogIndex(c.readStoredIndex())
 			c.WaitUntilRecoverable()
 		},

@@ -18,7 +18,8 @@ func (c *recoverableCluster) fillSegment() {
 	require.NoError(c.t, err)
 	reader := logchain.NewReader(client.GetTransport(), placementMap, nil)
 	for {
-		require.NoError(c.t, c.photos.DeleteObject(c.t.Context(), "photo"))
+		// A change gets status 503 if the tail files fill before the segment is stored.
+		harness.WaitUntil(c.t, func() error { return c.photos.DeleteObject(c.t.Context(), "photo") })
 		newest, _ := reader.FindNewestFrame(c.t.Context(), client.GetState().Cluster)
 		if newest != nil && newest.NewestSegment.Last.Index >= storedIndex {
 			return

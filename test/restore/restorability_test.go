@@ -1,13 +1,17 @@
 package restore
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/wire"
 	"photostore/test/harness"
 )
 
@@ -102,12 +106,17 @@ func TestIndexIsRestorableAfterANewMemberHasLed(t *testing.T) {
 	logLength := len(c.ReadLog(follower))
 	hasLed := func() bool { return strings.Contains(c.ReadLog(follower)[logLength:], "confirmed the log") }
 	c.Start(follower)
+	// The member resigns at once, but only twice. So each call is a single attempt, unlike `member transfer`.
+	transport := c.ConnectMetadata().GetTransport()
 	harness.WaitUntil(t, func() error {
+		leaderAddress := c.GetNode(c.GetStatus().Leader).Address
 		if hasLed() {
 			return nil
 		}
-		// The command can fail although the member has led, because it resigns at once.
-		return fmt.Errorf("%s has not led: %s", follower, c.TryRun("member", "transfer", follower).Stderr)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := wire.MethodTransferLeadership.Call(ctx, transport, leaderAddress, &follower)
+		return errors.Join(fmt.Errorf("%s has not led", follower), err)
 	})
 	c.Start("data-1")
 	require.NoError(t, c.checkRestorability(c.commitChange()))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -15,14 +16,15 @@ import (
 
 const childVariable = "WAKEUP_TEST_CHILD"
 
-// The child prints a line at each wakeup, and ends at the first delay of most of a pause.
+// The child prints a line before its first sleep, and ends at the first delay of most of a pause.
 func TestDelayIncludesAPauseOfTheProcess(t *testing.T) {
 	const pause = 200 * time.Millisecond
 	if os.Getenv(childVariable) != "" {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
+		fmt.Println("started")
 		require.NoError(t, SampleDelays(ctx, 10*time.Millisecond, func(delay time.Duration) {
-			if fmt.Println(delay); delay > pause/2 {
+			if delay > pause/2 {
 				cancel()
 			}
 		}))
@@ -33,13 +35,20 @@ func TestDelayIncludesAPauseOfTheProcess(t *testing.T) {
 	output, err := child.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, child.Start())
+	lines := bufio.NewScanner(output)
+	require.True(t, lines.Scan())
+	var hasFinished atomic.Bool
+	go func() {
+		lines.Scan() // The second line is the child's result.
+		hasFinished.Store(true)
+	}()
 	// A pause between two sleeps is not measured, so the test repeats it.
-	for lines, pauseCount := bufio.NewScanner(output), 0; lines.Scan(); pauseCount++ {
+	for pauseCount := 0; !hasFinished.Load(); pauseCount++ {
 		require.Less(t, pauseCount, 100)
-		time.Sleep(2 * time.Millisecond)
 		require.NoError(t, child.Process.Signal(syscall.SIGSTOP))
 		time.Sleep(pause)
 		require.NoError(t, child.Process.Signal(syscall.SIGCONT))
+		time.Sleep(pause / 4)
 	}
 	require.NoError(t, child.Wait())
 }
