@@ -98,7 +98,7 @@ The race detector covers the long seeded tests outside the index and salvage aga
 | `TestFsckFindsNothingUnderLoadAndDuringAJoin` | `fsck` waited a fixed 10 s for a node's collection | It follows the node's progress |
 | Two tests of the blob store hung | [The disk queue had no timer](bugs/idle-disk-never-dispatched.md) | It has one |
 | `TestForcedFinishKeepsTheUploadsAfterTheRestore` | A node that reported late left the other as the only log node, which the test then killed | The test waits for two log nodes |
-| `TestAPI/SelfCopyOfDeletedSourceFailsPrecondition` | It repeated an identical PUT, and a late one looks like an abandoned attempt | Each round has another body. The refusal itself is a known issue |
+| `TestAPI/SelfCopyOfDeletedSourceFailsPrecondition` | It repeated an identical PUT, and a late one looks like an abandoned attempt | Each round has another body. The refusal itself was [fixed later](bugs/prompt-upload-counts-as-late.md) |
 | `TestNginxDropsAnUploadAbandonedDuringALinkStall`, on 0.5.0 | nginx could read the whole body before the client's FIN arrived. It then rightly ended the request, and the link saw a part. A pause of 0.3 s before the FIN reproduces that. Load and larger kernel buffers, the first guesses, do not | The test sends until nginx stops reading, and passes with that pause |
 | `TestOverwritesOfSmallBlobsOnAHardDiskWithoutHoles`, with the race detector on busy cores | Its estimate of 55.7 s became 60.2 s in a run that was 80 times slower. That the store's clock split its commits is inferred | It runs on virtual time with the same estimate, and without the race detector, since it has one goroutine |
 | `TestCodedObjects`, in one of two runs with the race detector | An internal upload of `finish-restore` was idle for more than the test's grace period of 4 s. That it was decoding a blob of 8 MiB is inferred | The product [renews such an upload](bugs/upload-renewal.md) for the whole transfer |

@@ -60,5 +60,4 @@ returns later, its witness fences the restored group.
 
 The restore tolerates the loss of fewer data nodes than there are replicas, or of one of three or more failure domains. A cluster of three or more data nodes that has as many replicas needs two.
 Beyond that, it may report a gap in the log. A domain that was away for longer than the repair delay counts as lost until a few seconds after its return.
-A gap also opens if the data disks store nothing for so long that a log node's file fills, because it then overwrites its oldest entries so that deletes continue.
-The default size lasts for at most 65,000 commits. The status says that the index is not recoverable until the disks work again.
+A log node's full file opens no gap, because the leader [holds changes back](log-backpressure.md) until a segment frees its oldest entries.

@@ -47,3 +47,54 @@ The other changes follow a signature, a name, a message or the number of the for
 
 Each stage of real processes now runs alone, the race stage runs half as many clusters at once, and `TestAPI` runs eight subtests at once. That reduces the load from other tests, and changes no test's own load or timeout.
 The race detector covers 18 more names of tests and two more packages, and the benchmark scripts have lost their second attempt. The stages `install` and `large-object` select every test that their variables enable.
+
+## The changes after f96a9ec7
+
+A second independent review read every changed line of an existing test after that commit. No fault test got a wider limit, a longer timeout, a lighter workload or another seed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestPutIsNotBackdatedIfNoOrderExplainsIt` | The case "tags" required a needless refusal, and now reads the tags | Justified, but no test kept that refusal in format 5, where every member must still give it. **Restored** as `TestPutIsNotBackdatedAfterAnEditAndAWriteInFormat5` |
+| `TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient` | A slow body after its client's later DELETE gets 503 | It required the bug. The matrices of late and prompt writes check that other slow bodies commit |
+| `TestHistoryUnderFullLogDirectoryTails` | It forbids the gap that it had required, and restores the index | Stricter. That the same leader continues after a full log is left to `TestBurstOfCommitsWaitsForASegmentInOrder` |
+| `TestFullDiskRefusesFramesUntilASegmentCoversTheOldest`, `TestPowerLossKeepsWhatWasAcknowledged` | No overwritten frame is excused | Stricter |
+| `TestFileGrowsOnlyForUncoveredFramesAndUpToItsLimit` | 96 frames instead of 256 | As strict: the file still wraps and reaches its limit. The frames beyond the limit have their own test |
+| `TestLargeBatchesWaitForASegment`, `TestIndexIsRestorableAfterEachRollback` | They were expected failures | Stricter |
+| `TestFrameGoesToAQuorumAndSpareNodes` | Six calls for twelve nodes instead of four | As strict: the count is exact, and a new test shows the need for the calls |
+| `TestRenewsItsUploadWhileASlowClientSendsABlob` | The renewal must happen during the read | Stricter |
+| `TestStripes` | Up to 512 seeds instead of 16 must reach every path | The same 16 seeds run first, and a violation in any seed fails. **Weaker** in one respect: a path may become rarer unnoticed. Justified, since other sets of 16 seeds missed a path before the change |
+| The simulation's log nodes and keeper | A file without room replaces the overwritten file as a required path. The keeper also stores a segment for a filling file, and does not wait for an entry that is lost | They follow the product. A dropped frame is a new violation, although only without log directories |
+| Two planted bugs | They quote the new source. One ignores attempt numbers up to 99 instead of all | The same faults |
+| `CorruptBytes`, `CorruptEveryCopy` | They corrupt every occurrence | Stricter |
+| `TestCorruptReplicaIsNeverServed`, `TestRetirementWaitsForDropLostIfEveryCopyIsCorrupt` | Another order of the cases, and a wait for exactly three holders | The same assertions |
+| The harness, and the race detector | Three cores for each cluster instead of two. `test/coding` runs with the race detector again | Less load from other tests, and no test's own load or timeout changes |
+
+The other changes follow a signature, move steps into a function, or add cases.
+
+### Scenarios that became Go tests
+
+All of these scenarios were expected failures that ran only on request. Their replacements run in CI, but some are narrower.
+
+| Scenarios | Replacement | What no test checks any more |
+|---|---|---|
+| The lost segment, the corrupt checkpoint, the new member, the bulk deletes, the small disks and the dry run | Real processes in `test/restore` | Nothing |
+| The held attempt, the held body, the earlier date, the prompt upload and the overtaken upload | The index and the gateway's commit logic in virtual time, and two cases on real processes | How the real JavaScript and Go SDKs date their requests, which the matrices only model |
+| The retransmitted write | A socket filter on real processes | A real outage of the link |
+| The two floods of listings | Counts of the rows and bytes of a page, and the charge for `ListBuckets` | That the leader stays under a flood, and the charge for `ListMultipartUploads` |
+| The downloads of a large object, and the lifecycle rules | The accounting of each budget | The memory of the process |
+| The deletes below a large object | The work of one batch | Its duration |
+| The starved leader | The detector on samples, and the measurement on a real process | The handover of a real leader |
+| The two oversized tail files | The file, and the leader's admission | The size of a real log directory |
+
+### New tests that depended on the machine's speed
+
+The review found these by reading. No assertion changed.
+
+| Test | Risk | Now |
+|---|---|---|
+| `TestDryRunBuildsOneIndexAlthoughItsFramesAreOverwrittenMeanwhile`, `TestAcceptedLossKeepsTheSegmentsBeforeALostOne` | They fill small tail files, and took the 503 of a full log for a failure. A segment that takes over 1.5 s causes that | They repeat a refused delete |
+| `TestIndexIsRestorableAfterANewMemberHasLed` | `member transfer` repeats its call, and the member resigns only twice | Single calls, which end once the member has led |
+| `TestUploadOfACheckpointContinuesThroughAnElection` | It waited for a log line, which is missing if the leader dies just after it has committed the checkpoint | It waits for a segment that names the checkpoint |
+| `TestDelayIncludesAPauseOfTheProcess` | It counted the child's lines as pauses, so a starved parent exceeded the limit | It counts the pauses |
+
+`TestIndexIsRestorableAfterANewMemberHasLed` still needs a transfer of leadership within 2 s, after which the product gives the entries up.

@@ -138,7 +138,7 @@ A PUT cannot be resumed, so `Content-Range` gets 501. Use a multipart upload. A 
 | CORS, ACL or tagging document | 64 KiB | `MaxMessageLengthExceeded` |
 | Policy document | 20 KiB | `MaxMessageLengthExceeded` |
 | Stored lifecycle document | 2 MiB after normalization | `InvalidArgument` |
-| The stored documents of all buckets | 256 MiB in total. A document of up to 1 KiB is always accepted | `InvalidRequest` |
+| The stored documents of all buckets | 128 MiB in total, [including their parsed rules](bugs/lifecycle-rules-exceed-member-memory.md), and 256 MiB before format 6. A document of up to 1 KiB is always accepted | `InvalidRequest` |
 | Buckets | 10,000 | `TooManyBuckets` |
 | Rules in one document | 1,000 lifecycle rules, or 100 CORS rules | `MalformedXML` |
 | XML | 16 levels, 100,000 elements, 1 KiB in one tag, no attributes but namespaces and a grantee's type | `MalformedXML` |

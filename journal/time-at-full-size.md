@@ -1,6 +1,6 @@
 # Where the time goes at 940b3608
 
-**Question, written before the run.** One machine cannot carry the customer's peak on 300 nodes, and its power losses are emulated. On separate machines in three zones 2 ms apart:
+**Question, written before the run.** One machine cannot carry the [example fleet's](../docs/sizing.md) peak on 300 nodes, and its power losses are emulated. On separate machines in three zones 2 ms apart:
 where does the main job's time go at full size, where does its rate end, and what breaks when an overload, the loss of a zone, a power loss of all servers and a restore meet that load?
 
 92 virtual machines with 304 cores: 5 members and 12 gateways with 8 cores, 9 generators with 4, and 66 hosts with 2 cores and 5 data nodes, each with `--log-dir`. The load is a photo feed at a hundredth
@@ -48,7 +48,7 @@ The detector needs three times the majority's delay plus 30 ms, and such a leade
 | The other members install the index: first, half, last | 18, 18, 22 |
 | Total | 122 |
 
-One member replays, at 9 to 29% user time of its 8 cores, and its host withheld a third. The data hosts are 85% idle. At the customer's size, that replay would take hours.
+One member replays, at 9 to 29% user time of its 8 cores, and its host withheld a third. The data hosts are 85% idle. At the example fleet's size, that replay would take hours.
 
 ## One machine
 

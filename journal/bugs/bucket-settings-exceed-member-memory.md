@@ -7,7 +7,7 @@
 **Cause.** Every member holds all settings in memory, and only lifecycle documents of over 64 KiB had a common limit.
 
 **Fix.** From format 4 on, that limit of 256 MiB covers all documents. It refuses only the growth of a document of over 1 KiB, so public access can
-always be blocked.
+always be blocked. Format 6 [lowers it to 128 MiB](lifecycle-rules-exceed-member-memory.md).
 
 **Cost.** A cluster that already exceeds the limit keeps its settings, but cannot enlarge them.
 

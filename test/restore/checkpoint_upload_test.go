@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/recoverylog"
 	"photostore/test/harness"
 )
 
@@ -26,12 +27,28 @@ func (c *recoverableCluster) waitForMemberLogLines(message string, minCount int)
 	})
 }
 
+// waitForOtherCheckpoint returns the checkpoint of the newest segment once it differs from formerID. The members' logs
+// would lack a checkpoint that a leader commits just before it is killed.
+func (c *recoverableCluster) waitForOtherCheckpoint(formerID recoverylog.CheckpointID) (id recoverylog.CheckpointID) {
+	findSegment := c.newSegmentFinder()
+	harness.WaitUntil(c.t, func() error {
+		if header := findSegment().Header; header != nil {
+			id = header.Checkpoint.ID
+		}
+		if id == 0 || id == formerID {
+			return fmt.Errorf("the newest segment names checkpoint %d, expected another one", id)
+		}
+		return nil
+	})
+	return id
+}
+
 func TestUploadOfACheckpointContinuesThroughAnElection(t *testing.T) {
-	const startMessage, endMessage = "uploading a checkpoint", "stored a checkpoint"
+	const startMessage = "uploading a checkpoint"
 	c := startRecoverableCluster(t, harness.Options{DataNodeCount: 3})
 	c.makeChanges("photo")
-	c.waitForMemberLogLines(endMessage, 1)
-	startCount, endCount := c.countMemberLogLines(startMessage), c.countMemberLogLines(endMessage)
+	formerID := c.waitForOtherCheckpoint(0)
+	startCount := c.countMemberLogLines(startMessage)
 	ownCounts := map[string]int{}
 	for _, name := range c.ListNames(harness.RoleMeta) {
 		ownCounts[name] = strings.Count(c.ReadLog(name), startMessage)
@@ -51,7 +68,7 @@ func TestUploadOfACheckpointContinuesThroughAnElection(t *testing.T) {
 	for _, detach := range detaches {
 		detach()
 	}
-	c.waitForMemberLogLines(endMessage, endCount+1)
+	c.waitForOtherCheckpoint(formerID)
 	require.Equal(t, startCount+1, c.countMemberLogLines(startMessage))
 	c.StartAll()
 	c.WaitUntilRecoverable()

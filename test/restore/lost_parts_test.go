@@ -7,21 +7,32 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/meta/logchain"
 	"photostore/test/harness"
 )
 
-// fillSegment commits changes until a frame names a segment with every entry that was stored before the call.
-func (c *recoverableCluster) fillSegment() {
-	client, storedIndex := c.ConnectMetadata(), c.readStoredIndex()
+// newSegmentFinder returns a function that reads the segment which the newest frame names, or the zero value.
+func (c *recoverableCluster) newSegmentFinder() func() recoverylog.SegmentRef {
+	client := c.ConnectMetadata()
 	placementMap, err := client.RefreshMap(c.t.Context())
 	require.NoError(c.t, err)
 	reader := logchain.NewReader(client.GetTransport(), placementMap, nil)
+	return func() recoverylog.SegmentRef {
+		if newest, _ := reader.FindNewestFrame(c.t.Context(), client.GetState().Cluster); newest != nil {
+			return newest.NewestSegment
+		}
+		return recoverylog.SegmentRef{}
+	}
+}
+
+// fillSegment commits changes until a frame names a segment with every entry that was stored before the call.
+func (c *recoverableCluster) fillSegment() {
+	findSegment, storedIndex := c.newSegmentFinder(), c.readStoredIndex()
 	for {
 		// A change gets status 503 if the tail files fill before the segment is stored.
 		harness.WaitUntil(c.t, func() error { return c.photos.DeleteObject(c.t.Context(), "photo") })
-		newest, _ := reader.FindNewestFrame(c.t.Context(), client.GetState().Cluster)
-		if newest != nil && newest.NewestSegment.Last.Index >= storedIndex {
+		if findSegment().Last.Index >= storedIndex {
 			return
 		}
 	}

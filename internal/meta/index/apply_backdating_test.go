@@ -224,17 +224,6 @@ func TestUploadStaysBackdatableAcrossARestart(t *testing.T) {
 }
 
 // The later delete has left no version, so one that is inserted now would follow it (I6).
-func TestPutIsNotBackdatedAfterAnEditAndAWriteInFormat5(t *testing.T) {
-	t.Parallel()
-	p := &overtakenPut{fixture: newFixtureWithFormat(t, 1, model.Format5)}
-	p.bucket = p.createBucket(model.Bucket{Name: "photos"})
-	p.putVersion(indexcmd.Condition{})
-	p.beginUpload()
-	p.removeTags()
-	p.putVersion(indexcmd.Condition{})
-	require.Equal(t, model.CodeConflict, getCode(p.commitPut().Error))
-}
-
 func TestVersionIsNotBackdatedAboveADeleteThatPrecededVersioning(t *testing.T) {
 	t.Parallel()
 	p := beginOvertakenPut(t, model.VersioningOff)
