@@ -261,11 +261,11 @@ func (r *recoveryRun) checkRestores() {
 	cut := r.requirePrefix(r.recorder.CheckRestore, archivedBefore, exitedAt)
 	r.logEvent("result: restores=4 archive_lag=%v", max(0, killedAt.Sub(cut)))
 	r.cluster.Run("finish-restore")
-	r.requirePrefix(r.recorder.CheckRestore, cut, exitedAt)
+	r.requirePrefix(r.recorder.CheckSameRestore, archivedBefore, exitedAt)
 	r.checkMirrorHold(buckets...)
 }
 
-// requirePrefix returns the time before which the store has every acknowledged mutation.
+// requirePrefix returns the latest time at which the restored prefix can end.
 func (r *recoveryRun) requirePrefix(
 	check func(context.Context, time.Duration, time.Duration) (time.Duration, []history.Failure),
 	earliest, latest time.Time,

@@ -2,16 +2,39 @@ package history
 
 import (
 	"context"
+	"fmt"
+	"reflect"
 	"slices"
 	"sort"
 	"time"
 )
 
 // CheckRestore reads a restored store back, and checks that it equals a prefix of the history. That prefix has
-// every mutation that was acknowledged before earliest, and none that started after latest. It returns the time
-// before which every acknowledged mutation was restored. Call it after RunLoad, once for each restore.
+// every mutation that was acknowledged before earliest, and none that started after latest. It returns the latest
+// time at which the prefix can end. The true end is earlier if later mutations led back to the restored state.
+// Call it after RunLoad, once for each restore.
 func (r *Recorder) CheckRestore(ctx context.Context, earliest, latest time.Duration) (time.Duration, []Failure) {
-	return checkPrefix(r.readRestoredGroups(ctx), earliest, latest)
+	r.restoredGroups = r.readRestoredGroups(ctx)
+	return checkPrefix(r.restoredGroups, earliest, latest)
+}
+
+// CheckSameRestore is CheckRestore, and also requires the answers that the previous CheckRestore got.
+func (r *Recorder) CheckSameRestore(ctx context.Context, earliest, latest time.Duration) (time.Duration, []Failure) {
+	previousGroups := r.restoredGroups
+	cut, failures := r.CheckRestore(ctx, earliest, latest)
+	return cut, append(failures, findChangedGroups(previousGroups, r.restoredGroups)...)
+}
+
+func findChangedGroups(previousGroups, currentGroups []restoredGroup) (failures []Failure) {
+	for index := range currentGroups {
+		previous, current := previousGroups[index].listAnswers(), currentGroups[index].listAnswers()
+		if !reflect.DeepEqual(previous, current) {
+			failures = append(failures, Failure{
+				fmt.Sprintf("the answers have changed from %v to %v", previous, current), &currentGroups[index].Group,
+			})
+		}
+	}
+	return failures
 }
 
 // CheckRewind is CheckRestore for a store that has taken changes back by new writes. It checks only the shared bucket
@@ -38,6 +61,22 @@ func (r *Recorder) readRestoredGroups(ctx context.Context) []restoredGroup {
 type restoredGroup struct {
 	Group
 	loadCount int
+}
+
+// listDefiniteReads returns the reads of the restored store that got a definite answer.
+func (g restoredGroup) listDefiniteReads() []Operation {
+	return slices.DeleteFunc(slices.Clone(g.Operations[g.loadCount:]),
+		func(read Operation) bool { return !read.Outcome.isDefinite() })
+}
+
+// listAnswers is listDefiniteReads without the fields that differ between equal answers.
+func (g restoredGroup) listAnswers() []Operation {
+	reads := g.listDefiniteReads()
+	for index := range reads {
+		read := &reads[index]
+		read.Endpoint, read.Start, read.End, read.Error = 0, 0, 0, ""
+	}
+	return reads
 }
 
 // checkPrefix finds the latest cut at or after which each group has had its restored state, and requires that
@@ -80,9 +119,7 @@ func (g restoredGroup) moveReads(start, end, latest time.Duration) *Group {
 		}
 		moved.Operations = append(moved.Operations, operation)
 	}
-	reads := slices.DeleteFunc(slices.Clone(g.Operations[g.loadCount:]),
-		func(read Operation) bool { return !read.Outcome.isDefinite() })
-	if len(reads) > 0 {
+	if reads := g.listDefiniteReads(); len(reads) > 0 {
 		reads[0].Start, reads[0].End, reads[0].joinedReads = start, end, reads[1:]
 		moved.Operations = append(moved.Operations, reads[0])
 	}

@@ -40,3 +40,23 @@ func TestOnlyAPrefixOfAllGroupsIsAccepted(t *testing.T) {
 		require.Equal(t, test.expectedCut, cut, name)
 	}
 }
+
+func TestCutFollowsALostMutationThatALaterOneHasUndone(t *testing.T) {
+	const earliest, latest = 5, 55
+	undone := buildRestoredGroup(0, 10, 40)
+	undone.Operations[1].Kind, undone.Operations[1].Value = kindDelete, 0
+	groups := []restoredGroup{undone, buildRestoredGroup(0, 20)}
+	cut, failures := checkPrefix(groups, earliest, latest)
+	require.Empty(t, failures)
+	require.EqualValues(t, 21, cut)
+	_, failures = checkPrefix(groups, cut, latest)
+	require.NotEmpty(t, failures, "the cut is no lower bound for the end of the prefix")
+}
+
+func TestOnlyAnotherAnswerChangesARestoredGroup(t *testing.T) {
+	previous, current := []restoredGroup{buildRestoredGroup(1, 10)}, []restoredGroup{buildRestoredGroup(1, 10)}
+	current[0].Operations[1].Endpoint, current[0].Operations[1].End = 1, 2000
+	require.Empty(t, findChangedGroups(previous, current))
+	current[0].Operations[1].Value = 0
+	require.Len(t, findChangedGroups(previous, current), 1)
+}

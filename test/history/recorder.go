@@ -56,6 +56,9 @@ type Recorder struct {
 	mutex              sync.Mutex
 	groups             []*liveGroup
 	newestSuccessStart time.Duration
+
+	// restoredGroups is what the last CheckRestore read.
+	restoredGroups []restoredGroup
 }
 
 // NewRecorder creates the buckets.
