@@ -7,7 +7,10 @@ No branch had a majority, so no leader was elected. The restore refused, because
 
 **What to do.** Move the members' directories away, and run the restore. That step was not tried on this seed.
 
-**Possible fix, not tried.** The restore could count only the members whose logs lie on one branch. It has no test yet, because the seed changes with every change of the simulation, and no schedule builds such a fork.
+**Possible fix, not tried.** The restore could count only the members whose logs lie on one branch.
+
+**Test.** The scenario `forked_members_block_restore` is expected to fail. It builds the fork on three real members, one of which is wiped and one current. The branch of the third is shorter and has a lower term than the recovery log.
+In five other forks a member fenced itself or could not lead, and the restore succeeded.
 
 ## Two other failures of those seeds
 

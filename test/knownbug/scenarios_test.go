@@ -33,6 +33,7 @@ var scenarios = []struct {
 	{name: "empty_cluster_tolerates_failures"},
 	{name: "fast_client_clock_revives_object"},
 	{name: "forged_address_admits_late_write"},
+	{name: "forked_members_block_restore"},
 	{name: "half_of_list_selects_other_cluster"},
 	{name: "index_has_readable_secrets"},
 	{name: "lost_log_nodes_stop_changes"},
@@ -57,6 +58,7 @@ var scenarios = []struct {
 	{name: "status_understates_log_quorum"},
 	{name: "stuck_member_counts_as_safe"},
 	{name: "sync_omits_file"},
+	{name: "uploads_fill_unequal_racks"},
 	{name: "wrong_cluster_id_looks_like_outage"},
 	{name: "zone_return_exceeds_latency_limits", runsAlone: true},
 }
