@@ -104,7 +104,7 @@ of those, which added 6% to the written bytes in the run at 45%. The emulator ru
 While the log is full, uploads wait for the hard disk to free space, and reads keep their latency. The default size holds five seconds of a hard disk's transfer rate.
 Beside reads, a disk writes about 90 MB/s. To absorb a faster burst, `--log-size` needs the burst's excess bytes, 256 MiB for the recovery log and about 100 MB more.
 
-A write goes straight to the hard disk when the SSD fails or takes longer than 80 ms, when the log is a minute behind, and when a full log has freed nothing for 3 s.
+A write goes straight to the hard disk when the SSD fails or takes longer than 80 ms, when the log is a minute behind, and when a full log has freed nothing for a second.
 
 Every uploaded byte is written to the SSD once, which `--flash-write-limit` does not count. A file of the log is removed within six seconds after the disk has
 its blobs, and [`check-erased`](../docs/deletes.md) waits for that.

@@ -9,10 +9,8 @@ const (
 	fullLogPieceTime  = 56 * time.Millisecond
 	// A write waits up to maxDeferredDelay for the rest of its piece.
 	maxDeferredDelay = 250 * time.Millisecond
-	// maxDeferredYieldTime bounds the time for which reads overtake one piece. Uploads wait for a full log, so
-	// fullLogYieldTime gives its pieces about a third of a disk that reads saturate.
+	// maxDeferredYieldTime bounds the time for which reads overtake one piece.
 	maxDeferredYieldTime = 250 * time.Millisecond
-	fullLogYieldTime     = 2 * fullLogPieceTime
 	// Pieces share an fsync for up to maxUnsyncedTime.
 	maxUnsyncedTime = time.Second
 	// In a nearly full log, the unsynced pieces have at most the transfer time maxScarceUnsyncedTime.
@@ -56,7 +54,7 @@ type DeferredPlan struct {
 // journal/upload-log.md has the measurements.
 func (s *Scheduler) PlanDeferredWrite(backlog DeferredBacklog) DeferredPlan {
 	pieceTime := deferredPieceTime
-	if s.isLogFull = backlog.IsFull; s.isLogFull {
+	if backlog.IsFull {
 		pieceTime = fullLogPieceTime
 	}
 	pieceBytes := min(s.models[Write].estimateBytes(pieceTime)+1, MaxRunBytes)
@@ -88,13 +86,6 @@ func (s *Scheduler) PlanDeferredWrite(backlog DeferredBacklog) DeferredPlan {
 func (s *Scheduler) isCommitDeferred() bool {
 	waiting := s.waiting[Commit].operations
 	return len(waiting) == 1 && waiting[0].IsDeferred && s.queuedWriteBytes == 0
-}
-
-func (s *Scheduler) getDeferredYieldTime() time.Duration {
-	if s.isLogFull {
-		return fullLogYieldTime
-	}
-	return maxDeferredYieldTime
 }
 
 // getLogPressureCost sends reads to the replicas whose logs have more room, so that the logs of all disks absorb

@@ -41,9 +41,8 @@ func TestDeferredWritesWaitForAPieceAndShareAnFsync(t *testing.T) {
 
 func TestDeferredWriteYieldsToReadsUntilAClientWaitsOrItsTimeHasPassed(t *testing.T) {
 	const readTime = 10 * time.Millisecond
-	measureWait := func(queuedWriteBytes int64, isLogFull bool) (now time.Duration) {
+	measureWait := func(queuedWriteBytes int64) (now time.Duration) {
 		s := newHardDiskScheduler()
-		s.PlanDeferredWrite(DeferredBacklog{ReadyBytes: 4_000_000, IsFull: isLogFull})
 		s.queuedWriteBytes = queuedWriteBytes
 		var active []*Operation
 		submit := func(operation *Operation) {
@@ -63,9 +62,8 @@ func TestDeferredWriteYieldsToReadsUntilAClientWaitsOrItsTimeHasPassed(t *testin
 		}
 		return now
 	}
-	require.InDelta(t, maxDeferredYieldTime, measureWait(0, false), float64(3*readTime))
-	require.InDelta(t, fullLogYieldTime, measureWait(0, true), float64(3*readTime))
-	require.LessOrEqual(t, measureWait(1, false), 3*readTime)
+	require.InDelta(t, maxDeferredYieldTime, measureWait(0), float64(3*readTime))
+	require.LessOrEqual(t, measureWait(1), 3*readTime)
 }
 
 func TestFillingLogLengthensTheQueueTimeWithinABound(t *testing.T) {

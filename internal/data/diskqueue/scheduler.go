@@ -69,8 +69,6 @@ type Scheduler struct {
 	queuedWriteBytes int64
 	// excessLoggedBytes is the backlog of the upload log above pressurePercent of its size.
 	excessLoggedBytes int64
-	// isLogFull is DeferredBacklog.IsFull of the last plan.
-	isLogFull bool
 	// isCommitDelayed means that those writes wait for further ones, so that a read would not delay them.
 	isCommitDelayed bool
 	// commitsAtOnce is set by Queue.DisableCommitDelay.
@@ -302,7 +300,7 @@ func (s *Scheduler) getWindow(now time.Duration) time.Duration {
 // getDueTime returns when the first operation of a class must start, for the class to get its floor.
 func (s *Scheduler) getDueTime(first *Operation) time.Duration {
 	if first.Class == Commit && s.isCommitDeferred() {
-		return first.submittedAt + s.getDeferredYieldTime()
+		return first.submittedAt + maxDeferredYieldTime
 	}
 	// A commit has already waited for further writes. It yields briefly, because a GET has the lower latency limit,
 	// and beyond that only to a backlog of reads, down to its floor.

@@ -28,9 +28,8 @@ const (
 	// defaultWriteTimeout leaves the hard disk most of the 250 ms in which a PUT should complete.
 	defaultWriteTimeout = 80 * time.Millisecond
 	defaultHungTimeout  = 8 * time.Second
-	// defaultSpaceTimeout exceeds the time between two fsyncs of a hard disk that works. That is nearly 2 s while reads
-	// saturate the disk, because each piece and the fsync yield to them. journal/disk-overload.md has the measurements.
-	defaultSpaceTimeout = 3 * time.Second
+	// defaultSpaceTimeout exceeds the time between two fsyncs of a hard disk that works.
+	defaultSpaceTimeout = time.Second
 	// retryInterval is the time for which the log takes no write after a failure.
 	retryInterval = 5 * time.Second
 )

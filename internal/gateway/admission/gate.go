@@ -46,8 +46,6 @@ type Config struct {
 	IsCPUSaturated func() bool
 	// SpreadsRefusals keeps the first refusals of an overload from coming at once, and their retries with them.
 	SpreadsRefusals bool
-	// TracksTrend lets a backlogTrend begin an overload. It requires BytesInFlight.
-	TracksTrend bool
 	// RecordRefusals, unless nil, is called under the gate's lock with the name of a queue.
 	RecordRefusals func(queueName string, count int)
 }
@@ -65,10 +63,6 @@ type Gate struct {
 	createdAt time.Time
 
 	capacity, used atomic.Int64
-	// headroom is set by SetHeadroom.
-	headroom atomic.Int64
-	// permitCount is the number of held permits if Config.TracksTrend is set, and otherwise zero.
-	permitCount atomic.Int64
 	// waiterCount changes under mutex. A waiter increments it and then reads used, and a release
 	// decrements used and then reads it, so at least one of them admits the waiter.
 	waiterCount atomic.Int64
@@ -112,13 +106,6 @@ func (g *Gate) SetCapacity(capacity int64) {
 	}
 }
 
-// SetHeadroom lets transfers in progress take units beyond the capacity. It applies from the next admission on.
-func (g *Gate) SetHeadroom(units int64) {
-	if units != g.headroom.Load() {
-		g.headroom.Store(units)
-	}
-}
-
 // RecordArrival may precede Acquire. The gate then gives the backlog of a paused process or client time to drain.
 // It takes the caller's time, so that a request that need not wait reads no clock.
 func (g *Gate) RecordArrival(now time.Time) { g.stalls.recordArrival(now.Sub(g.createdAt)) }
@@ -135,7 +122,7 @@ func (g *Gate) Acquire(ctx context.Context, weight int64) (Permit, error) {
 
 // TryAcquire takes weight units if they are free and nobody waits.
 func (g *Gate) TryAcquire(weight int64) (permit Permit, isAcquired bool) {
-	if g.waiterCount.Load() > 0 || !g.takeUnits(weight, 0) {
+	if g.waiterCount.Load() > 0 || !g.takeUnits(weight) {
 		return Permit{}, false
 	}
 	return Permit{gate: g, weight: weight, isHeld: true}, true
@@ -155,41 +142,20 @@ func (g *Gate) IsFull() bool {
 	return g.waiterCount.Load() > 0 || g.used.Load() >= g.capacity.Load() || g.isOverloaded.Load()
 }
 
-// IsOverloaded reports whether any queue has just refused a waiter. It takes no lock.
-func (g *Gate) IsOverloaded() bool { return g.isOverloaded.Load() }
-
 // GetUtilization returns the share of the capacity that is in use.
 func (g *Gate) GetUtilization() float64 { return float64(g.used.Load()) / float64(g.capacity.Load()) }
 
-func (g *Gate) takeUnits(weight, headroom int64) bool {
+func (g *Gate) takeUnits(weight int64) bool {
 	required := weight
 	if g.config.Units == BytesInFlight {
 		required = 1
 	}
-	for used := g.used.Load(); used+required-headroom <= g.capacity.Load(); used = g.used.Load() {
+	for used := g.used.Load(); used+required <= g.capacity.Load(); used = g.used.Load() {
 		if g.used.CompareAndSwap(used, used+weight) {
-			g.countPermits(1)
 			return true
 		}
 	}
 	return false
-}
-
-func (g *Gate) countPermits(count int64) {
-	if g.config.TracksTrend {
-		g.permitCount.Add(count)
-	}
-}
-
-// countActiveTransfers includes the transfers in progress that wait for their next permit. It requires mutex.
-func (g *Gate) countActiveTransfers() int {
-	count := int(g.permitCount.Load())
-	for _, isSmall := range []bool{false, true} {
-		if found := g.queues[queueKey{inProgress, isSmall}]; found != nil {
-			count += found.waiters.Len()
-		}
-	}
-	return count
 }
 
 func (g *Gate) returnUnits(weight int64) {
@@ -241,7 +207,6 @@ func (g *Gate) addWaiter(key queueKey, pending *waiter) *queue {
 		g.stalls.progressAt = now.Sub(g.createdAt)
 	}
 	pending.queuedAt, pending.element = now, joined.waiters.PushBack(pending)
-	joined.queuedWeight += pending.weight
 	g.admitWaiters(now)
 	if !g.config.SpreadsRefusals {
 		g.refuseWaiters(key, joined, now)
@@ -273,24 +238,19 @@ func (g *Gate) cancelWaiter(joined *queue, pending *waiter) {
 
 func (g *Gate) completeWaiter(joined *queue, pending *waiter, isAdmitted bool) {
 	joined.waiters.Remove(pending.element)
-	joined.queuedWeight -= pending.weight
 	g.waiterCount.Add(-1)
 	pending.isAdmitted <- isAdmitted
 }
 
 func (g *Gate) admitWaiters(now time.Time) {
-	for g.waiterCount.Load() > 0 && g.used.Load()-g.headroom.Load() < g.capacity.Load() {
+	for g.waiterCount.Load() > 0 && g.used.Load() < g.capacity.Load() {
 		isCPUSaturated := g.config.IsCPUSaturated()
 		chosen := g.chooseQueue(now, isCPUSaturated)
 		if chosen == nil {
 			return
 		}
 		next := chosen.chooseWaiter(now, isCPUSaturated)
-		var headroom int64
-		if chosen.neverRefuses {
-			headroom = g.headroom.Load()
-		}
-		if !g.takeUnits(next.weight, headroom) {
+		if !g.takeUnits(next.weight) {
 			return
 		}
 		g.stalls.recordAdmission(now.Sub(g.createdAt))
@@ -304,10 +264,8 @@ func (g *Gate) admitWaiters(now time.Time) {
 func (g *Gate) chooseQueue(now time.Time, isCPUSaturated bool) (chosen *queue) {
 	largeInProgress := g.queues[queueKey{name: inProgress}]
 	admitsNewLarge := largeInProgress == nil || largeInProgress.waiters.Len() == 0
-	hasRoom := g.used.Load() < g.capacity.Load()
 	for key, candidate := range g.queues {
-		isEligible := key.name == inProgress ||
-			(hasRoom && (admitsNewLarge || (key.isSmall && !candidate.isOverloaded(now))))
+		isEligible := admitsNewLarge || (key.isSmall && !candidate.isOverloaded(now)) || key.name == inProgress
 		if isEligible && candidate.hasAdmissibleWaiter(now, isCPUSaturated) &&
 			(chosen == nil || candidate.precedes(chosen)) {
 			chosen = candidate
@@ -339,9 +297,6 @@ func (g *Gate) expireWaiters() {
 	defer g.mutex.Unlock()
 	now, isOverloaded := time.Now(), false
 	for key, checked := range g.queues {
-		if g.config.TracksTrend {
-			checked.sampleTrend(now, g.countActiveTransfers())
-		}
 		g.refuseWaiters(key, checked, now)
 		isOverloaded = isOverloaded || checked.isOverloaded(now)
 		if checked.isUnused(now) {
@@ -376,7 +331,6 @@ func (p *Permit) Release() {
 	if p.queue != nil {
 		p.queue.heldWeight.Add(-p.weight)
 	}
-	p.gate.countPermits(-1)
 	p.gate.returnUnits(p.weight)
 }
 
@@ -389,6 +343,5 @@ func (p *Permit) restoreUnits() {
 	if p.queue != nil {
 		p.queue.heldWeight.Add(p.weight)
 	}
-	p.gate.countPermits(1)
 	p.gate.used.Add(p.weight)
 }

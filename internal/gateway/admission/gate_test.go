@@ -455,21 +455,3 @@ func BenchmarkUncontendedRequest(b *testing.B) {
 		permit.Release()
 	}
 }
-
-func TestOnlyTransfersInProgressUseTheHeadroom(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(Config{Units: BytesInFlight, Capacity: 1, TargetDelay: time.Second})
-		gate.SetHeadroom(1)
-		acquireWithinTimeout := func(ctx context.Context) error {
-			ctx, cancel := context.WithTimeout(ctx, time.Second)
-			defer cancel()
-			permit, err := gate.Acquire(ctx, 1)
-			t.Cleanup(permit.Release)
-			return err
-		}
-		require.NoError(t, acquireWithinTimeout(t.Context()))
-		require.Error(t, acquireWithinTimeout(t.Context()))
-		require.NoError(t, acquireWithinTimeout(WithTransferInProgress(t.Context())))
-		require.Error(t, acquireWithinTimeout(WithTransferInProgress(t.Context())))
-	})
-}

@@ -40,7 +40,7 @@ const (
 // admitted requests, which needs a short one. Below the capacity no wait grows beyond the stall that
 // caused it, and the backlog drains. An overload therefore shows as a wait of stallTimeout, or as a
 // backlog of that age which is not draining and which no stall explains. The timeout is then Config.TargetDelay,
-// until the refusals stop. backlogTrend has the rule for a backlog of transfers.
+// until the refusals stop.
 //
 // For example, let the capacity be 1,000 requests/s. An election of 0.8 s at 700/s leaves 560 waiters,
 // which are gone after 1.9 s. At 3,000/s the backlog is soon 2 s old, and from then on all that have
@@ -68,11 +68,6 @@ type queue struct {
 	// drainingLength is what would remain of the backlog's peak if it drained by one waiter in stallDrainFactor
 	// admissions. A shorter queue has had arrivals below 95% of the capacity since that peak.
 	drainingLength float64
-
-	// queuedWeight is that of the waiters, and admittedWeight that of all admissions.
-	queuedWeight, admittedWeight int64
-	// trend has samples only with Config.TracksTrend, since the oldest waiter was last within targetDelay.
-	trend backlogTrend
 }
 
 type waiter struct {
@@ -134,15 +129,6 @@ func (q *queue) chooseWaiter(now time.Time, isCPUSaturated bool) *waiter {
 	return q.getOldest()
 }
 
-// sampleTrend takes the number of the gate's transfers that have been admitted and have not ended.
-func (q *queue) sampleTrend(now time.Time, activeCount int) {
-	if q.waiters.Len() == 0 || now.Sub(q.getOldest().queuedAt) < q.targetDelay || q.isOverloaded(now) {
-		q.trend.reset()
-		return
-	}
-	q.trend.addSample(now, backlogSample{q.waiters.Len() + activeCount, q.admittedWeight, q.queuedWeight})
-}
-
 func (q *queue) shouldRefuseOldest(now, drainDeadline time.Time, isCPUSaturated bool) bool {
 	if q.waiters.Len() == 0 || q.neverRefuses {
 		return false
@@ -166,7 +152,7 @@ func (q *queue) shouldRefuseOldest(now, drainDeadline time.Time, isCPUSaturated 
 		isOverdue := wait >= maxExcusedWait && !isDraining
 		beginsOverload = isBacklogOld || isOverdue || (wait >= stallTimeout && !isCPUSaturated)
 	} else {
-		beginsOverload = q.isLong() && (wait >= stallTimeout || q.mayResumeOverload(now) || q.trend.showsOverload())
+		beginsOverload = q.isLong() && (wait >= stallTimeout || q.mayResumeOverload(now))
 	}
 	if isCPUSaturated {
 		beginsOverload = beginsOverload && q.refusalCredit == maxRefusalCredit
@@ -180,7 +166,6 @@ func (q *queue) recordAdmission(sequence uint64, weight int64) {
 	q.drainingLength -= 1.0 / stallDrainFactor
 	q.refusalCredit = min(q.refusalCredit+1+int(weight/bytesPerAdmission), maxRefusalCredit)
 	q.heldWeight.Add(weight)
-	q.admittedWeight += weight
 }
 
 func (q *queue) recordRefusal(now time.Time) {

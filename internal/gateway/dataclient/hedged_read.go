@@ -75,7 +75,6 @@ func (c *Client) runHedgedRead(ctx context.Context, plan *hedgedRead) (*buffer.B
 	if err != nil {
 		return nil, describeRunError(ctx, err)
 	}
-	c.link.reads.recordQueueTime(winner.queueTime)
 	return winner.data, nil
 }
 

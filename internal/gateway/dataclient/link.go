@@ -29,7 +29,7 @@ const (
 //
 // The bound follows the bytes that a direction carries in linkWindow, so it suits links and disks of any speed.
 // While calls take less time than that, it doubles with each round trip. It falls only while it is fully used and
-// calls take longer. An overload of the disks lowers it further (overloadBound).
+// calls take longer.
 //
 // Downloads and uploads compete for the same link and the same disks. While an access key has a backlog of reads, its
 // new uploads therefore wait there too. Reads never wait for writes, which can stall without any overload.
@@ -46,9 +46,6 @@ type linkDirection struct {
 	// windowBytes counts the bytes transferred since windowStart. That and transferredAt count from origin.
 	origin                                  time.Time
 	windowStart, windowBytes, transferredAt atomic.Int64
-	// regularBytes is the bound apart from overload, or zero before the first transfer.
-	regularBytes atomic.Int64
-	overload     overloadBound
 }
 
 // NewLink returns a bound of up to maxBytes. recordRefusals may be nil.
@@ -62,7 +59,7 @@ func newLinkWithin(minBytes, maxBytes int64, recordRefusals func(queueName strin
 	newDirection := func() linkDirection {
 		gate := admission.NewGate(admission.Config{
 			Resource: "bytes in flight", Units: admission.BytesInFlight, Capacity: minBytes,
-			TargetDelay: linkTargetDelay, TracksTrend: true, RecordRefusals: recordRefusals,
+			TargetDelay: linkTargetDelay, RecordRefusals: recordRefusals,
 		})
 		return linkDirection{Gate: gate, minBytes: minBytes, maxBytes: maxBytes, origin: time.Now()}
 	}
@@ -73,42 +70,14 @@ func computeCallBytes(size int) int64 { return max(int64(size), minCallBytes) }
 
 // recordTransfer takes no lock while the bound stays the same. A race can only lose bytes.
 func (d *linkDirection) recordTransfer(size int) {
-	now, start, bound := time.Since(d.origin), d.windowStart.Load(), d.getRegularBytes()
-	isOverloaded := d.IsOverloaded()
+	now, start, bound := time.Since(d.origin), d.windowStart.Load(), d.GetCapacity()
 	if now-time.Duration(start) >= linkWindow && d.windowStart.CompareAndSwap(start, int64(now)) {
-		carriedBytes := d.windowBytes.Swap(0)
-		if d.overload.endWindow(carriedBytes, isOverloaded); d.IsFull() {
+		if carriedBytes := d.windowBytes.Swap(0); d.IsFull() {
 			bound = max(bound-bound/linkDecayDivisor, carriedBytes, d.minBytes)
 		}
 	}
 	d.transferredAt.Store(int64(now))
-	if bound = min(max(bound, d.windowBytes.Add(computeCallBytes(size))), d.maxBytes); bound != d.getRegularBytes() {
-		d.regularBytes.Store(bound)
-	}
-	if isOverloaded {
-		bound = d.overload.lowerBound(bound)
-	}
-	d.SetCapacity(bound)
-}
-
-func (d *linkDirection) getRegularBytes() int64 { return max(d.regularBytes.Load(), d.minBytes) }
-
-// recordQueueTime takes the queue time of a disk that has completed a call. It takes no lock unless the direction is
-// overloaded.
-func (d *linkDirection) recordQueueTime(queueTime time.Duration) {
-	if d.IsOverloaded() {
-		d.overload.recordQueueTime(queueTime)
-	}
-}
-
-// recordUploadLog takes wire.PutBlobResponse.HasFullLog. Without a log, a write needs most of linkWindow for its
-// commit, so the disk's queue time lowers no bound on writes.
-func (l *Link) recordUploadLog(isFull bool) {
-	var queueTime time.Duration
-	if isFull {
-		queueTime = fullLogQueueTime
-	}
-	l.writes.recordQueueTime(queueTime)
+	d.SetCapacity(min(max(bound, d.windowBytes.Add(computeCallBytes(size))), d.maxBytes))
 }
 
 // hasBacklog is false for a direction that completes nothing. That is not overloaded but unavailable, which must
@@ -122,8 +91,7 @@ func (d *linkDirection) waitBehindBacklog(ctx context.Context) error {
 	if !d.hasBacklog(ctx) {
 		return nil
 	}
-	permit, err := d.Acquire(ctx, 0)
-	if permit.Release(); !d.isStalled() {
+	if _, err := d.Acquire(ctx, 0); !d.isStalled() {
 		return err
 	}
 	return nil
@@ -146,9 +114,7 @@ func (l *Link) AdmitUpload(ctx context.Context, size int) error {
 		if l.reads.hasBacklog(ctx) {
 			permit.Release() // That backlog spaces the uploads out, and may refuse this one.
 		}
-		// The reservations must not fill a bound that an overload has lowered.
-		share := min(float64(l.writes.GetCapacity())/float64(l.writes.getRegularBytes()), 1)
-		time.AfterFunc(time.Duration(share*float64(linkTargetDelay)), permit.Release)
+		time.AfterFunc(linkTargetDelay, permit.Release)
 	}
 	return l.reads.waitBehindBacklog(ctx)
 }
@@ -160,8 +126,6 @@ func (l *Link) recordWrite(ctx context.Context, size int) {
 		size = 2 * int(computeCallBytes(size))
 	}
 	l.writes.recordTransfer(size)
-	// A lowered bound admits fewer uploads. Those that have been admitted would only queue behind it.
-	l.writes.SetHeadroom(max(l.writes.getRegularBytes()-l.writes.GetCapacity(), 0))
 }
 
 // ClientTransfer is the room for the bytes that are in flight to or from a client.
@@ -192,17 +156,7 @@ func (l *Link) admitRead(ctx context.Context, size int) (permit admission.Permit
 		return permit, transferTimeout, err
 	}
 	permit, err = l.reads.Acquire(ctx, computeCallBytes(size))
-	if l.isRefusingUploadsForDisks(ctx) {
-		return permit, overloadedDiskWait, err
-	}
 	return permit, maxDiskWait, err
-}
-
-// isRefusingUploadsForDisks reports whether the access key of ctx has a backlog of uploads in an overload that has
-// filled the upload logs. Beside an SSD, uploads show an overload long before reads fill their bound, because most
-// reads are hits. It takes no lock unless the writes are overloaded.
-func (l *Link) isRefusingUploadsForDisks(ctx context.Context) bool {
-	return l.writes.IsOverloaded() && l.writes.GetCapacity() < l.writes.getRegularBytes() && l.writes.HasBacklog(ctx)
 }
 
 // acquireForTransfer waits for size bytes for a transfer that is in progress.

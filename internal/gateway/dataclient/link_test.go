@@ -25,9 +25,6 @@ type linkModel struct {
 	photoTime, latency time.Duration
 	// writeDelay is added to the latency of writes.
 	writeDelay time.Duration
-	// isDisk makes the answers report the resource's queuedTime.
-	isDisk     bool
-	queuedTime atomic.Int64
 }
 
 func runLinkModel(t *testing.T, check func(t *testing.T, link *linkModel)) {
@@ -41,12 +38,9 @@ func runLinkModel(t *testing.T, check func(t *testing.T, link *linkModel)) {
 }
 
 func (m *linkModel) transferBytes(size int) {
-	serviceTime := m.photoTime * time.Duration(size) / testPhotoSize
-	m.queuedTime.Add(int64(serviceTime))
 	m.resource <- struct{}{}
-	time.Sleep(serviceTime)
+	time.Sleep(m.photoTime * time.Duration(size) / testPhotoSize)
 	<-m.resource
-	m.queuedTime.Add(-int64(serviceTime))
 	time.Sleep(m.latency)
 }
 
@@ -54,9 +48,7 @@ func (m *linkModel) readBlob(ctx context.Context, size int) error {
 	permit, _, err := m.admitRead(ctx, size)
 	defer permit.Release()
 	if err == nil {
-		if m.transferBytes(size); m.isDisk {
-			m.reads.recordQueueTime(time.Duration(m.queuedTime.Load()))
-		}
+		m.transferBytes(size)
 		m.reads.recordTransfer(size)
 	}
 	return err

@@ -14,9 +14,6 @@ import (
 const (
 	// maxDiskWait is how long the first read of a download may take at a data node.
 	maxDiskWait = 2 * time.Second
-	// overloadedDiskWait replaces it for an access key that overloads the disks. A data node then refuses a read at a
-	// queue time of about half of that, and still serves those that need no disk.
-	overloadedDiskWait = 300 * time.Millisecond
 	// readTimeout bounds the wait for holders that complete nothing.
 	readTimeout = 4 * time.Second
 	// maxReadRounds counts the passes over a blob's holders, with a map refresh between them.

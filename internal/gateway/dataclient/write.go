@@ -180,7 +180,7 @@ func (w *blobWrite) completeCall(
 	if err == nil {
 		ack = response.Ack
 		w.client.RecordSlotRequest(response.NeedsWriteSlots)
-		if w.client.link.recordUploadLog(response.HasFullLog); response.HasFullLog {
+		if response.HasFullLog {
 			completed.RecordFullLog(w.client.getTime())
 		}
 	}
