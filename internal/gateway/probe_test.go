@@ -3,8 +3,10 @@ package gateway
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"io"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -47,25 +49,32 @@ func TestProbeOfAnOpenSocketLeavesItsResponsesIntact(t *testing.T) {
 
 func TestProbeFindsAClosedSocketWhoseFINWasLost(t *testing.T) {
 	t.Parallel()
-	sockets, closed, results := make(chan *clientSocket), make(chan struct{}), make(chan error, 1)
+	sockets, closed, results := make(chan *clientSocket, 1), make(chan struct{}), make(chan error, 1)
+	// A handler that is still blocked when the test ends would delay the server's drain until its timeout.
+	releaseHandler := sync.OnceFunc(func() { close(closed) })
+	defer releaseHandler()
 	gateway := startServer(t, Config{}, func(_ http.ResponseWriter, request *http.Request) {
 		sockets <- getRequester(request).socket
 		<-closed
-		results <- getRequester(request).probeClient(request.Context())
+		results <- getRequester(request).probeClient(t.Context())
 	})
 	client := dialEthernet(t, gateway.address)
 	_, err := io.WriteString(client, formatRequest("DELETE", "/", 0))
 	require.NoError(t, err)
 	socket := <-sockets
-	require.NoError(t, useDescriptor(socket, func(descriptor int) error {
+	err = useDescriptor(socket, func(descriptor int) error {
 		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 		return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
-	}))
+	})
+	if errors.Is(err, unix.EPERM) {
+		t.Skipf("cannot attach a filter to a TCP socket without CAP_NET_ADMIN: %v", err)
+	}
+	require.NoError(t, err)
 	require.NoError(t, client.Close())
 	time.Sleep(10 * time.Millisecond) // A FIN that passes gives the same result.
 	require.NoError(t, useDescriptor(socket, func(descriptor int) error {
 		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
 	}))
-	close(closed)
+	releaseHandler()
 	require.ErrorIs(t, <-results, errClientGone)
 }

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bufio"
+	"errors"
 	"net"
 	"net/http"
 	"testing"
@@ -22,6 +23,9 @@ func dropIncomingPackets(t *testing.T, connection *net.TCPConn) {
 		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
 	}))
+	if errors.Is(err, unix.EPERM) {
+		t.Skipf("cannot attach a filter to a TCP socket without CAP_NET_ADMIN: %v", err)
+	}
 	require.NoError(t, err)
 }
 
