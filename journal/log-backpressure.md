@@ -25,7 +25,7 @@ It counts allocated pages and not the limit, since another program may fill the 
 A commit with room costs two atomic additions, and takes no lock. The others wait in order for up to 1.5 s.
 
 - The leader's maintenance stops at seven eighths. While a disk is full, one batch passes every 5 s, because collection needs the clock.
-- The leader's other commands, and an operator's up to 4 KiB, never wait. A key can be revoked and a node added while the log is full.
+- The leader's other commands, an operator's up to 4 KiB, and [the data nodes' reports](bugs/full-log-blocks-confirmations.md) never wait. A key can be revoked and a node added while the log is full.
 - A batch of any size passes alone while no segment is due, so no size waits for ever.
 - The smallest working file sets the pace. One on a full disk counts only if the write quorum needs it. It refuses frames, and later drops what a *stored* frame's segment covers in a record of its own.
   The segment in the refused frame would not do: after a power loss, no frame might name it.

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"photostore/internal/base/codec"
+	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/wire"
@@ -143,6 +145,23 @@ func (l *leadership) hasRoomForBatch(sizeBytes, pendingBytes int64) bool {
 func isExempt(request *wire.CommitRequest) bool {
 	return request.IsInternal || request.AcceptsPending ||
 		(request.Operator != "" && len(request.Batch) <= maxOperatorBatchBytes)
+}
+
+// isNodeReport reports whether command tells what a data node's disk holds. Its batch is exempt too, because the
+// status, the repair and a restore depend on it.
+func isNodeReport(command indexcmd.Command) bool {
+	change := command.MapChange
+	return command.AddDataKey != nil || (change != nil && (change.Confirm != nil || change.Loss != nil))
+}
+
+// HasNodeCommand reports whether request may be from a data node, and has a command that satisfies matches.
+// It decodes no batch with a client's command, since a data node sends none.
+func HasNodeCommand(request *wire.CommitRequest, matches func(indexcmd.Command) bool) bool {
+	if request.ClientTime != 0 || request.IsInternal {
+		return false
+	}
+	var batch indexcmd.Batch
+	return codec.Unmarshal(request.Batch, &batch) == nil && slices.ContainsFunc(batch.Commands, matches)
 }
 
 // tryAdmit reports whether the batch may be proposed at once. The caller then calls releaseRoom.

@@ -7,6 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/base/codec"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
 )
 
@@ -93,6 +96,26 @@ func TestFullLogRefusesClientsAndTakesElectionsAndOperators(t *testing.T) {
 		w.run(probeInterval, g)
 	}
 	require.InDelta(t, testTailBytes*maintenanceShare, w.tails[0].countUsedBytes(), 2*testBatchBytes)
+}
+
+func TestFullLogTakesTheReportsOfDataNodes(t *testing.T) {
+	w, g := startGroupWithTails(t, testTailBytes, testTailBytes, testTailBytes)
+	w.fillLog(g)
+	sendCommand := func(command indexcmd.Command) *error {
+		batch := codec.Marshal(indexcmd.Batch{Commands: []indexcmd.Command{command}})
+		return g.getLeader().sendCommit(&wire.CommitRequest{Batch: batch})
+	}
+	reports := []*error{
+		sendCommand(indexcmd.Command{MapChange: &ring.Change{Confirm: &ring.Confirm{Node: 1}}}),
+		sendCommand(indexcmd.Command{MapChange: &ring.Change{Loss: &ring.Loss{Node: 1}}}),
+		sendCommand(indexcmd.Command{AddDataKey: &indexcmd.AddDataKey{}}),
+	}
+	stripe := sendCommand(indexcmd.Command{AddStripe: &indexcmd.AddStripe{}})
+	w.run(admissionTimeout/2, g)
+	for index, outcome := range reports {
+		require.NoError(t, *outcome, "report %d", index)
+	}
+	require.ErrorIs(t, *stripe, errUnreachable)
 }
 
 func TestSmallestTailLimitsTheCommitsOnlyWhileItsNodeIsUp(t *testing.T) {

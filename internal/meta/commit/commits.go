@@ -39,6 +39,8 @@ func (c *Core) Commit(request *wire.CommitRequest, respond func(*wire.CommitResp
 		c.proposeBatch(status.Term, request, respond)
 	case c.admission.tryAdmit(sizeBytes):
 		c.proposeBatch(status.Term, request, releaseAndRespond)
+	case HasNodeCommand(request, isNodeReport): // It decodes the batch, which a commit with room avoids.
+		c.proposeBatch(status.Term, request, respond)
 	default:
 		c.waitForRoom(sizeBytes, func(err error) {
 			if err != nil {

@@ -2,14 +2,13 @@ package metanode
 
 import (
 	"context"
-	"slices"
 
 	"golang.org/x/sync/semaphore"
 
-	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/commit"
 )
 
 // maxPendingConfirmationBytes is about 1,000 partitions, which take 10 ms to apply.
@@ -36,13 +35,8 @@ func limitConfirmations(serve commitHandler) commitHandler {
 	}
 }
 
-// hasConfirmation decodes no batch with a client's command, since a data node sends none.
 func hasConfirmation(request *wire.CommitRequest) bool {
-	var batch indexcmd.Batch
-	if request.ClientTime != 0 || request.IsInternal || codec.Unmarshal(request.Batch, &batch) != nil {
-		return false
-	}
-	return slices.ContainsFunc(batch.Commands, func(command indexcmd.Command) bool {
+	return commit.HasNodeCommand(request, func(command indexcmd.Command) bool {
 		return command.MapChange != nil && command.MapChange.Confirm != nil
 	})
 }
