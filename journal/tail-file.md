@@ -61,7 +61,7 @@ A node whose SSD had failed stayed up without a tail, and a few such nodes [stop
 | Treat a failed file like a dead node after the repair delay | Ten minutes of outage. With one shared SSD, no node is left for the next set |
 | A new file with a new ID on the data disk | The log must leave the set without a write quorum, and a cold start before that needs `member confirm` |
 | **Continue under the same ID on the data disk** | Chosen. The promise and the newest header are in memory, and a full file then dropped its frames and kept those. The set does not change, and the leader stores a segment at once |
-| Copy the frames too | A dying SSD can hang on a read, and they are needed only until that segment. Not built |
+| Copy the frames too | Left out at first, because a dying SSD can hang on a read, and they are needed only until that segment. [Added](bugs/full-ssd-drops-frames.md) when the segment turned out not to be certain |
 
 A write that hangs may complete later. Each operation publishes its state before it reads the flag that the move sets, so it is either refused or part of the new file.
 
@@ -72,7 +72,7 @@ cold start after a forgotten mount still succeeds once the SSD is there.
 **The old file.** A file in the data directory outranks the one on the SSD, and replaces it at the next start. That rule alone would believe the old SSD if it came back in place of its successor.
 So a move raises the sequence number by 2^48, and the marker stays on the data disk. The old file then counts as damaged, and loses its ID.
 
-**The price.** Until the segment is stored, the moved frames have fewer copies. One of 400 simulated seeds had two replicas, a failed flush on two SSDs, and the loss of most metadata disks a second later.
+**The price.** Until the segment is stored, the frames that could not be copied have fewer copies. One of 400 simulated seeds had two replicas, a failed flush on two SSDs, and the loss of most metadata disks a second later.
 The restore reported a gap, where the unmoved files would have had the frames. That is N failed SSDs, and the status shows the gap while it lasts.
 
 In `TestHistoryUnderSharedLogDirectoryFaults`, the SSDs of all four nodes fail at once under load. The machine was busy with other work.

@@ -81,6 +81,7 @@ func (d *dataProcess) evacuateTail(heartbeatErr error) {
 	if status.ID == 0 {
 		d.node.disk.tail = 0 // The node gives up an ID that it cannot read.
 	}
+	d.tail.SalvageFrames()
 	if next, err := d.tail.Evacuate(*d.evacuationOptions); err == nil {
 		d.writeTrace("%s has evacuated its tail file", d.host.name)
 		_ = d.tail.Close() // It only releases the files.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -52,6 +53,28 @@ func (s *tailServer) observeHeartbeat(format model.Format, err error) {
 	}
 }
 
+// salvageFrames waits for logtail.Tail.SalvageFrames unless the SSD hangs. It fails only when ctx ends.
+func salvageFrames(ctx context.Context, file *tailFile) error {
+	var done chan struct{}
+	for file.GetStatus().BusyTime < hungDuration {
+		if done == nil {
+			done = make(chan struct{})
+			go func() {
+				defer close(done)
+				file.SalvageFrames()
+			}()
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-done:
+			return nil
+		case <-time.After(sampleInterval):
+		}
+	}
+	return nil
+}
+
 // evacuateFile replaces file by one on the data disk when observeHeartbeat requests it. It returns nil when ctx ends.
 func (s *tailServer) evacuateFile(ctx context.Context, file *tailFile) *tailFile {
 	errorLog := rate.Sometimes{Interval: errorLogInterval}
@@ -74,6 +97,9 @@ func (s *tailServer) evacuateFile(ctx context.Context, file *tailFile) *tailFile
 		}
 		if cause = cmp.Or(cause, FindEvacuationCause(file.GetStatus())); cause == nil {
 			continue
+		}
+		if salvageFrames(ctx, file) != nil {
+			return nil
 		}
 		next, err := file.Evacuate(s.diskOptions)
 		if err == nil {

@@ -21,6 +21,7 @@ import (
 	"photostore/internal/cluster/wire"
 	"photostore/internal/data/blobstore"
 	"photostore/internal/data/diskqueue"
+	"photostore/internal/data/logtail"
 )
 
 var (
@@ -169,5 +170,51 @@ func TestTailLeavesAnSSDWithoutSpaceForARecord(t *testing.T) {
 		require.Error(t, h.seal(2))
 		require.Contains(t, h.sendHeartbeat(nil).Tail.LogDirectoryError, "no space")
 		require.NoError(t, h.seal(2))
+	})
+}
+
+func appendFirstFrame(t *testing.T, file *tailFile) {
+	header := recoverylog.FrameHeader{Cluster: 7, Epoch: 1, Last: model.EntryID{Index: 1}}
+	_, err := file.Append(&wire.AppendFrameRequest{Tail: file.GetStatus().ID, Frame: recoverylog.Frame{Header: header}})
+	require.NoError(t, err)
+}
+
+func TestTailTakesItsFramesFromAnSSDThatCanStillBeRead(t *testing.T) {
+	for _, writeErr := range []error{syscall.ENOSPC, syscall.EROFS} {
+		synctest.Test(t, func(t *testing.T) {
+			h := startSSDHost(t)
+			appendFirstFrame(t, h.tail.file.Load())
+			h.injectError.Store(new(func(operation errorfs.Op) error {
+				return map[errorfs.OpKind]error{errorfs.OpFileWriteAt: writeErr}[operation.Kind]
+			}))
+			require.Error(t, h.seal(2))
+			require.False(t, h.sendHeartbeat(nil).Tail.HasLogDirectory)
+			page, err := h.tail.file.Load().Read(&wire.ReadTailRequest{Cluster: 7})
+			require.NoError(t, err)
+			require.Len(t, page.Frames, 1)
+		})
+	}
+}
+
+func TestSalvageOfFramesEndsWhenAReadHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, gate := startSSDHost(t), make(chan struct{})
+		defer close(gate)
+		// No maintenance runs for this file, because its wait for the mutex would stop the virtual clock.
+		options := h.tail.diskOptions
+		options.Directory, options.Queue = "/ssd-2", nil
+		require.NoError(t, h.files.MkdirAll(options.Directory, 0o700))
+		file := &tailFile{Tail: logtail.Open(options)}
+		appendFirstFrame(t, file)
+		h.injectError.Store(new(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt {
+				<-gate
+			}
+			return nil
+		}))
+		require.NoError(t, salvageFrames(t.Context(), file))
+		next, err := file.Evacuate(h.tail.diskOptions)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, next.GetStatus().DroppedIndex)
 	})
 }

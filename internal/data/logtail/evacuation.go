@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/base/fsync"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 )
 
 // evacuationSequenceStep exceeds the number of records that a file can take between two evacuations.
@@ -17,26 +19,71 @@ const evacuationSequenceStep = 1 << 48
 
 var errEvacuated = model.Errorf(model.CodeUnavailable, "the tail file is moving from a failed log directory")
 
+// salvagedFile has every acknowledged state and live frame of a file that is being evacuated.
+type salvagedFile struct {
+	state  state
+	frames []*recoverylog.Frame
+}
+
+// SalvageFrames begins an evacuation, and reads the live frames for Evacuate. It keeps none unless all are readable.
+//
+// It may hang with the SSD, which Status.BusyTime shows. The caller then goes on to Evacuate.
+func (t *Tail) SalvageFrames() {
+	t.isEvacuated.Store(true)
+	defer t.lock()()
+	if t.state.Tail == 0 || t.files.reader == nil {
+		return
+	}
+	salvaged := &salvagedFile{state: t.state}
+	for _, ref := range t.live {
+		if !ref.hasFrame {
+			continue
+		}
+		var decoded record
+		_, err := readEnvelope(t.files.reader, ref.extent, &decoded)
+		if err != nil || decoded.buildRef(ref.extent) != ref {
+			return
+		}
+		if salvaged.frames = append(salvaged.frames, decoded.Frame); t.failure == nil {
+			t.busySince.Store(new(time.Now())) // Only a failed SSD must deliver all frames within one timeout.
+		}
+	}
+	t.salvaged.Store(salvaged)
+}
+
 // Evacuate continues the tail in a new file on the data disk, which options describe. It does not wait for the present
 // file, which may hang, and which answers no later Append or Seal. The caller may repeat it after an error.
 //
 // The new file has the ID, the promise and the newest header of every answer so far, so the node stays the same log
-// node. It lacks the frames. If the ID is unknown, it gets a new one.
+// node. It has the frames if SalvageFrames has read them, and the data disk has space for them. If the ID is unknown,
+// it gets a new one.
 func (t *Tail) Evacuate(options Options) (*Tail, error) {
 	// An operation publishes its state before it reads the flag, so it is either refused or part of the new file.
 	t.isEvacuated.Store(true)
+	if salvaged := t.salvaged.Load(); salvaged != nil {
+		next, err := t.createSuccessor(options, salvaged.state, salvaged.frames)
+		if model.CodeOf(err) != model.CodeDiskFull {
+			return next, err
+		}
+	}
 	status := t.status.Load()
-	next, previous := &Tail{options: options}, status.state
+	previous := status.state
+	if previous.Tail != 0 && status.hasLiveFrames && previous.Newest != nil {
+		previous.Overwritten = previous.Newest.GetPosition()
+	}
+	return t.createSuccessor(options, previous, nil)
+}
+
+func (t *Tail) createSuccessor(options Options, previous state, frames []*recoverylog.Frame) (*Tail, error) {
+	next := &Tail{options: options}
 	if previous.Tail == 0 {
 		previous = next.drawIdentity(state{})
-	} else if status.hasLiveFrames && previous.Newest != nil {
-		previous.Overwritten = previous.Newest.GetPosition()
 	}
 	// The marker on the data disk then exceeds every record of the former file.
 	previous.Sequence = (max(previous.Sequence, t.options.MinSequence)/evacuationSequenceStep + 1) *
 		evacuationSequenceStep
 	defer next.lock()()
-	err := next.createFile(previous)
+	err := next.createFile(previous, frames...)
 	if err == nil {
 		err = next.describeError(next.files.marker.SyncData())
 	}

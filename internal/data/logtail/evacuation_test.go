@@ -76,6 +76,40 @@ func TestEvacuatedTailKeepsItsPromiseAndAsksForASegment(t *testing.T) {
 	require.Equal(t, []uint64{4}, f.listIndexes(0))
 }
 
+func TestSalvagedFramesSurviveAPowerLossUntilASegmentCoversThem(t *testing.T) {
+	f, id := newSSDFixture(t)
+	f.appendFrame(2, 3, 1, 2*initialPageCount*pageSize)
+	f.SalvageFrames()
+	_, err := f.tryAppend(buildFrame(2, 4, 3, 100))
+	require.ErrorIs(t, err, errEvacuated)
+	f.evacuate()
+	require.Zero(t, f.GetStatus().DroppedIndex)
+	require.Equal(t, []uint64{2, 3}, f.listIndexes(0))
+
+	f.startAfterPowerLoss(testDirectory)
+	f.requireState(id, 2, 3)
+	require.Equal(t, []uint64{2, 3}, f.listIndexes(0))
+	f.appendFrame(2, 4, 2, 100)
+	require.Equal(t, []uint64{3, 4}, f.listIndexes(0))
+}
+
+func TestEvacuationReportsTheFramesForWhichTheDataDiskHasNoSpace(t *testing.T) {
+	f, id := newSSDFixture(t)
+	f.SalvageFrames()
+	writeErr := error(syscall.ENOSPC)
+	files := errorfs.Wrap(f.files, errorfs.InjectorFunc(func(operation errorfs.Op) (err error) {
+		if operation.Kind == errorfs.OpFileWrite {
+			err, writeErr = writeErr, nil
+		}
+		return err
+	}))
+	var err error
+	f.Tail, err = f.Evacuate(buildOptions(files, diskDirectory, MaxSizeBytes))
+	require.NoError(t, err)
+	f.requireState(id, 2, 2)
+	require.EqualValues(t, 2, f.GetStatus().DroppedIndex)
+}
+
 func TestWriteThatHungDuringTheEvacuationIsNotAcknowledged(t *testing.T) {
 	for name, write := range map[string]func(*Tail) (*wire.TailState, error){
 		"append": func(tail *Tail) (*wire.TailState, error) {

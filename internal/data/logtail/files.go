@@ -3,6 +3,7 @@ package logtail
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -184,18 +185,22 @@ func (t *Tail) drawIdentity(previous state) state {
 	return previous
 }
 
-// createFile atomically replaces the file by a small one, whose only record follows previous.
-func (t *Tail) createFile(previous state) error {
-	first := record{State: previous}
-	first.State.Sequence++
-	first.State.FirstLive, first.State.FirstOwn = first.State.Sequence, first.State.Sequence
-	data := first.encode()
-	pages := extent{count: countPages(len(data))}
-	created := content{
-		state: first.State, live: []recordRef{first.buildRef(pages)},
-		pages: pageMap{states: make([]pageState, max(initialPageCount, pages.count))},
+// createFile atomically replaces the file by a small one, whose records follow previous. The last has no frame.
+func (t *Tail) createFile(previous state, frames ...*recoverylog.Frame) error {
+	created := content{state: previous}
+	created.state.FirstLive, created.state.FirstOwn = previous.Sequence+1, previous.Sequence+1
+	var data []byte
+	for _, frame := range append(slices.Clip(frames), nil) {
+		created.state.Sequence++
+		next := record{State: created.state, Frame: frame}
+		encoded := next.encode()
+		created.live = append(created.live, next.buildRef(extent{len(data) / pageSize, len(encoded) / pageSize}))
+		data = append(data, encoded...)
 	}
-	created.pages.claimExtent(pages)
+	// The pages of a new file also follow the frames, so that a seal fits if the disk is full afterwards.
+	last := created.live[len(frames)].extent
+	created.pages.states = make([]pageState, last.first+max(initialPageCount, last.count))
+	created.pages.claimExtent(extent{count: last.first + last.count})
 	data = append(data, make([]byte, len(created.pages.states)*pageSize-len(data))...)
 	return t.installFile(created, data)
 }

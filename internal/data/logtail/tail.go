@@ -49,6 +49,7 @@ type Tail struct {
 	// busySince is the time at which the holder of mutex took it, or nil.
 	busySince   atomic.Pointer[time.Time]
 	isEvacuated atomic.Bool
+	salvaged    atomic.Pointer[salvagedFile]
 
 	mutex sync.Mutex
 	// content is durable. Its state is zero until the file is loaded and has a valid TailID.
