@@ -61,6 +61,32 @@ func TestRepairedVnodesAreNotPlannedBackToAFullNode(t *testing.T) {
 	})
 }
 
+func TestFullClusterWithoutAZoneKeepsAPartitionForTheRecoveryLog(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, partitionCount, newZonedRegistrations(6))
+	setFull := func(isFull bool) {
+		for number := 1; number <= 6; number++ {
+			f.getNode(number).isStuck, f.getNode(number).report.IsFull = isFull, isFull
+		}
+	}
+	setFull(true)
+	f.runFor(5 * time.Second)
+	f.stopNodes(1, 4)
+	// The second duration outlasts the repair delay.
+	for _, duration := range []time.Duration{10 * time.Second, 15 * time.Minute} {
+		f.runFor(duration)
+		require.Len(t, f.view.Map.ListFullPartitions(nil), 1)
+		epoch := f.view.Map.GetEpoch()
+		f.runFor(10 * time.Second)
+		require.Equal(t, epoch, f.view.Map.GetEpoch())
+	}
+
+	f.restartNodes(1, 4)
+	f.runFor(10 * time.Second)
+	setFull(false)
+	f.requireBalanced()
+}
+
 func TestRebalancingStartsNoCopyThatTakesTheUploadReserve(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, partitionCount, ringtest.NewRegistrations(1, 6))

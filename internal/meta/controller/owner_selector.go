@@ -15,9 +15,14 @@ type ownerSelector struct {
 }
 
 func newOwnerSelector(placementMap *ring.Map) *ownerSelector {
+	return newOwnerSelectorWithout(placementMap, cannotStore)
+}
+
+// newOwnerSelectorWithout takes its candidates from the nodes that do not satisfy isUnavailable.
+func newOwnerSelectorWithout(placementMap *ring.Map, isUnavailable func(*ring.Node) bool) *ownerSelector {
 	selector := &ownerSelector{placementMap: placementMap, loads: make([]int, placementMap.GetMaxNodeID()+1)}
 	for node := range placementMap.Nodes() {
-		if node.CanStore() && (node.State == ring.NodeActive || node.State == ring.NodeRetiring) {
+		if !isUnavailable(node) && (node.State == ring.NodeActive || node.State == ring.NodeRetiring) {
 			selector.candidates = append(selector.candidates, node)
 		}
 	}

@@ -30,7 +30,10 @@ type substitution struct {
 // They begin no copy, even for a dead owner, because only the dispatcher knows whether one fits.
 func listSubstitutions(placementMap *ring.Map) []ring.Move {
 	s := substitution{ownerSelector: newOwnerSelector(placementMap)}
-	if len(s.candidates) < placementMap.GetReplicaCount() || !s.classifyPartitions() {
+	if len(s.candidates) < placementMap.GetReplicaCount() {
+		return listFullSubstitution(placementMap)
+	}
+	if !s.classifyPartitions() {
 		return nil
 	}
 	partitions := s.selectPartitions(min(
@@ -41,12 +44,48 @@ func listSubstitutions(placementMap *ring.Map) []ring.Move {
 		if len(candidates) > substituteSampleSize {
 			s.candidates = drawNodes(candidates, substituteSampleSize, random)
 		}
-		// While the replica count changes, the partition may have more owners than there are nodes that can store.
-		claims := slices.DeleteFunc(s.replaceClaims(listUnchangedClaims(partition), cannotStore, cannotStore),
-			func(claim ring.Claim) bool { return cannotStore(placementMap.GetNode(claim.Node)) })
-		moves = append(moves, newMove(partition, claims))
+		moves = append(moves, s.buildSubstitution(partition, cannotStore))
 	}
 	return moves
+}
+
+// listFullSubstitution is for a map in which fewer than N nodes can store uploads. Deletes then need one partition
+// whose owners are up, because full disks still take the segments of the recovery log. It returns the move that
+// makes one, or nil.
+func listFullSubstitution(placementMap *ring.Map) []ring.Move {
+	isDown := func(node *ring.Node) bool { return node.Health.IsDown }
+	selector := newOwnerSelectorWithout(placementMap, isDown)
+	if len(selector.candidates) < placementMap.GetReplicaCount() {
+		return nil
+	}
+	var best *ring.Partition
+	bestDownCount := ring.MaxReplicaCount + 1
+	for partition := range placementMap.Partitions() {
+		downCount := 0
+		for _, owner := range partition.Owners {
+			if isDown(placementMap.GetNode(owner.Node)) {
+				downCount++
+			}
+		}
+		if len(partition.Owners) > 0 && downCount < bestDownCount {
+			best, bestDownCount = partition, downCount
+		}
+		if bestDownCount == 0 {
+			return nil
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	return []ring.Move{selector.buildSubstitution(best, isDown)}
+}
+
+// buildSubstitution returns the move that gives the partition substitutes for its owners that satisfy isUnavailable.
+func (o *ownerSelector) buildSubstitution(partition *ring.Partition, isUnavailable func(*ring.Node) bool) ring.Move {
+	// While the replica count changes, the partition may have more owners than there are candidates.
+	claims := slices.DeleteFunc(o.replaceClaims(listUnchangedClaims(partition), isUnavailable, isUnavailable),
+		func(claim ring.Claim) bool { return isUnavailable(o.placementMap.GetNode(claim.Node)) })
+	return newMove(partition, claims)
 }
 
 // drawNodes moves count random nodes to the front, and returns them.
