@@ -5,6 +5,8 @@
 Six emulated hard disks with 2% SSD hold 1,700 requests/s of the feed that the project was tuned to. An independent feed held 1,200.
 Beyond the capacity, the GET p99 was 1.6 to 2.9 s. The limits are a p99 of 50 ms for GET and 250 ms for PUT.
 
+**Five changes shortened those latencies, and all were removed,** because [they refused clients that the store can serve](bugs/closed-loop-refusals.md). The figures "before" hold for the present code.
+
 Unless stated, the runs had 16 cores of a virtual machine with 32, beside a second cluster, and lasted 20 s after a warmup of 10 s. "Before" is the commit that added the feeds.
 
 ## Where the time goes
@@ -46,33 +48,37 @@ Through a repair at 1,190 requests/s that feed kept the limits, with 39 and 43 m
 Beside reads a disk wrote at most 79 MB/s, which is 1.8 times the usual uploads. The free half of the log lasts for about 0.15 s of the burst.
 The log's size follows the rate and not the stored bytes: 1.5 GB is within 2% once a disk stores 75 GB, and the benchmark's disks store 7.
 
-## Why an overload was slow
+## Why an overload is slow
 
-1. **It was noticed late.** Transfers were refused only after one had waited for 2 s. At 1.2 times the capacity that takes 12 s.
+1. **It is noticed late.** Transfers are refused only after one has waited for 2 s. At 1.2 times the capacity that takes 12 s.
 2. **The bound on bytes in flight lets the mean call take 0.5 s,** also while the gateway refuses others.
-3. **Hits hide the misses from that bound.** If a fifth of the reads miss, a miss may take 2.5 s. So the bound on reads was rarely full, and misses waited until the data nodes' timeout of 2 s.
-4. **A full log counted as stuck** after 1 s without a removal. Under saturating reads each piece and the fsync yield for 250 ms, which exceeds that. Writes then bypassed the log and overtook the reads.
+3. **Hits hide the misses from that bound.** If a fifth of the reads miss, a miss may take 2.5 s. So the bound on reads is rarely full, and misses wait until the data nodes' timeout of 2 s.
+4. **A full log counts as stuck** after 1 s without a removal. Under saturating reads each piece and the fsync yield for 250 ms, which exceeds that. Writes then bypass the log and overtake the reads.
 
-## Changes
+## The changes that were removed
+
+The commit "Remove the early refusals of an overload of the disks" deletes them.
 
 | Change | Its own gain |
 |---|---|
-| A backlog of transfers is an overload if it has grown for 2 s, or cannot drain within 2 s. The count includes the transfers in flight, so a closed loop never grows | In the model of `overload_bound_test.go`, the first refusal comes within 7, 2.5 and 1.5 s at 1.2, 2.5 and 5 times the capacity. By calculation it took 15, 4 and 2.6 s |
-| During an overload, the bound falls with the disks' queue time, to a sixth for reads and a third for writes into full logs | In that model the p99 is below 250 ms at the full rate, where a call alone took 500 ms |
+| A backlog of transfers is an overload if it has grown for 2 s, or cannot drain within 2 s. The count includes the transfers in flight | In a model of one disk, the first refusal came within 7, 2.5 and 1.5 s at 1.2, 2.5 and 5 times the capacity. By calculation it took 15, 4 and 2.6 s |
+| During an overload, the bound falls with the disks' queue time, to a sixth for reads and a third for writes into full logs | In that model the p99 was below 250 ms at the full rate, where a call alone took 500 ms |
 | A log is stuck after 3 s | With the first two rows, bypasses fell from 6,200 to 10,700 in a run to 2,600 to 2,800. The counter includes canceled writes. Not measured alone |
 | An access key whose uploads are refused for full logs gives its reads 300 ms at a data node | GET p99 from 1,278 to 1,393 ms to 252 to 260, measured together with the next row |
 | A piece of a full log yields to reads for 112 ms instead of 250 | Successful PUTs from 36 to 51 a second to 73 to 75 |
 
 **Wrong guesses.**
 
+- A closed loop was expected never to grow. It grows while its clients start.
+- The lowered bound was expected to end with the overload. A closed loop above that bound kept the overload going.
 - The first two rows were expected to suffice with SSDs. The third cause was found only because they left the GET p99 at 1.3 s.
-- The lowered bound at first applied to uploads that had been admitted. On starved cores they queued behind it for up to 10 s, and no new upload passed. They now keep the regular bound.
+- The lowered bound at first applied to uploads that had been admitted. On starved cores they queued behind it for up to 10 s, and no new upload passed. A later commit gave them the regular bound.
 - The longer timeout alone halved the successful PUTs, because the bypass had been their only way past the reads. Hence the last row.
 
 **Rejected on paper.** A data node could refuse every read behind a standing queue, but a client with 128 parallel downloads keeps one without any overload.
 Lowering the bound whenever the disks have queues would refuse reads beside another key's bulk upload. Serving the newest first starves closed loops.
 
-## Results with SSDs
+## Their results with SSDs
 
 `FEED=old-photos RATE=2600 PHOTOS=3000`, about twice the capacity, from clients that do not retry. The versions alternated. The host withheld about a tenth of the CPU time in the first run before.
 This feed was meant for the last comparison only, but an earlier series on it led to the last two changes. No other feed was measured in an overload with them.
@@ -89,7 +95,7 @@ This feed was meant for the last comparison only, but an earlier series on it le
 
 The default feed at 1,700 requests/s had 41 and 58 ms afterwards, in one run.
 
-## Results without an SSD
+## Their results without an SSD
 
 `scripts/bench-overload.sh disks`, with clients that retry, on 10 or 12 cores beside two other clusters. The versions alternated. Each overload lasts 15 s, so its start decides the p99.
 
@@ -102,16 +108,28 @@ The default feed at 1,700 requests/s had 41 and 58 ms afterwards, in one run.
 | 5 | Before | 1,688; 1,694; 1,716 | 215; 216; 222 | 7; 3; 3 | 2,089; 2,064; 2,277 |
 | | After | 1,628; 1,659; 1,688 | 206; 210; 212 | 2; 2; 2 | 1,188; 1,155; 1,012 |
 
-The shorter queues cost about 4% of the bytes at five times the capacity. At 1.2 times, 844 to 2,833 attempts were refused instead of 0 to 501, and in one run 81 requests failed after their retries.
+The shorter queues had a cost of about 4% of the bytes at five times the capacity. At 1.2 times, 844 to 2,833 attempts were refused instead of 0 to 501, and in one run 81 requests failed after their retries.
 
 An earlier series of the first two changes ran while the host withheld a third of the CPU time. Its worst run served 75% of the capacity at 1.2 times, and had a GET p99 of 5 s at five times. Starved cores were not examined further.
 
-## Costs, and what stands in the way
+## The present code
 
-- An excess that lasts for 2 s and would have drained later now causes refusals, where it caused waits of up to 2.5 s.
-- Clients that have been refused once keep a shorter queue, so a large closed loop may go on seeing refusals. This was not measured.
-- With SSDs, reads still come first: the uploads complete half of their rate at the capacity.
-- The admitted requests miss the limits. A miss waits behind a piece of 56 ms and a queue, and an upload for the next fsync.
-- The first second or two of an overload remain slow, because a burst of that length must cause no error.
-- In an overload the gateways still hedge 1,600 to 2,100 writes in 30 s, and the disks write about 40% more than the successful uploads need. That is the next thing to remove.
+The same overload with SSDs ran on an otherwise idle machine, with 16 cores for the servers and 16 for the load. The versions alternated.
+Both have the same rules for an overload. The present code completed less in two of three pairs, and the ranges overlap. That difference was not examined.
+
+| | Before the changes | After their removal |
+|---|---|---|
+| Successful requests/s | 1,686; 1,474; 2,151 | 1,496; 1,639; 1,562 |
+| Failed requests in 20 s | 16,143; 19,670; 6,543 | 22,837; 18,145; 22,040 |
+| GET p50, ms | 70; 67; 2 | 69; 56; 75 |
+| GET p99, ms | 1,974; 1,991; 1,786 | 1,589; 1,671; 1,982 |
+| PUT p50, ms | 1,917; 2,081; 1,139 | 1,778; 1,647; 1,958 |
+| PUT p99, ms | 4,620; 4,391; 3,146 | 4,129; 2,966; 3,703 |
+
+## What stands in the way
+
+- The admitted requests of an overload miss the limits by far, for the four causes above.
+- A gateway sees the same growing backlog from clients that join a closed loop as from an open loop above the capacity. An earlier refusal therefore hits both.
+- An overload ends only when the refusals stop. A shorter queue needs another rule for that end first, or it keeps refusing closed loops.
+- With the removed changes, the gateways hedged 1,600 to 2,100 writes in 30 s of an overload, and the disks wrote about 40% more than the successful uploads need. The present code hedges by the same rule.
 - Nothing was changed for 450 requests/s without an SSD. [Its account](disk-time.md#what-stands-in-the-way) still holds.
