@@ -117,7 +117,7 @@ In each of these cases the gateway receives the same bytes as from a client that
 | A write waits for an election or for a reboot of the metadata hosts, and its key or bucket changed just before | Only a wall clock could order the two, and a wrong one would lose data. Writes that wait for a suspended gateway host always get 503 |
 | A connection pipelines writes until its receive window is full, and another one changes their key or bucket | The gateway cannot tell how long they have waited at the sender. Send one request at a time on a connection |
 | Hosts share an access key and an address, and their clocks differ by more than a second, or by 250 ms if both send the same write | The slower host's write after the other's looks like a delayed one. Synchronize the clocks, or give each host its own key |
-| A client changes a key while it still uploads to it, within the upload's last 80 MiB | A proxy may have held the rest of the body |
+| A client changes a key while it still uploads to it, within the upload's last 80 MiB, and the upload [cannot be backdated](bugs/slow-upload-refused.md) | A proxy may have held the rest of the body |
 
 ## Requests that look the same
 
@@ -130,6 +130,6 @@ with seven clock offsets at ten phases of the second. The IDs and numbers of bot
 | The host's clock is 5 s fast. A proxy holds a PUT for 5 s, past the client's DELETE | A client on that host sends the DELETE. Then its SDK or NTP corrects the clock, and it sends the PUT | Commit. The live PUT and each of its retries would otherwise fail until the DELETE's date, for up to 15 minutes |
 | A proxy holds a PUT for 4 s, past the client's DELETE | The host's clock is 4 s slow. After a corrected DELETE, a new process sends an uncorrected PUT | Refuse. A corrected retry passes |
 | The first attempt of rclone arrives 1.6 s after its date, behind its retry and a delete | rclone uploads, deletes and uploads the same bytes, with a corrected date | Refuse. The SDKs that number their retries commit |
-| A proxy holds the body while the client deletes the key | One thread uploads slowly while another deletes | Refuse |
+| A proxy holds the body while the client deletes the key | One thread uploads slowly while another deletes | Order it before the delete if it can be backdated, and otherwise refuse |
 
 The hope had been to delete the identical retry and its fingerprint, for one comparison of dates. That widens 1.25 s to 2.25 s for rclone and mc too, so it would admit writes that are refused now.

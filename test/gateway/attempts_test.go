@@ -16,6 +16,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
 	"photostore/test/harness"
 )
@@ -30,8 +31,8 @@ func TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient(t *testing.T) 
 		url := "http://" + cluster.GetNode(gateway).Address + "/" + bucket.Name + "/" + key
 		request, err := http.NewRequestWithContext(t.Context(), method, url, body)
 		require.NoError(t, err)
-		if body != nil {
-			request.ContentLength = int64(len("photo"))
+		if sized, hasSize := body.(*io.LimitedReader); hasSize {
+			request.ContentLength = sized.N
 		}
 		request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 		require.NoError(t,
@@ -85,7 +86,35 @@ func TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient(t *testing.T) 
 		sender.Close()
 	}()
 	require.Equal(t, http.StatusServiceUnavailable,
-		sendRequest("gateway-2", http.MethodPut, "slow", client, signedAt, body))
+		sendRequest("gateway-2", http.MethodPut, "slow", client, signedAt, io.LimitReader(body, int64(len("photo")))))
+
+	// A large PUT succeeds although its client deletes the key during the body, and it precedes that delete.
+	const halfSize = 12 << 20
+	metadata, statuses := cluster.ConnectMetadata(), make(chan int, 1)
+	largeBody, largeSender := io.Pipe()
+	defer largeSender.Close()
+	signedAt = time.Now()
+	go func() {
+		defer close(statuses)
+		sized := io.LimitReader(largeBody, 2*halfSize)
+		statuses <- sendRequest("gateway-2", http.MethodPut, "large", client, signedAt, sized)
+	}()
+	_, err := largeSender.Write(make([]byte, halfSize))
+	require.NoError(t, err)
+	harness.WaitUntil(t, func() error {
+		result, _, err := metadata.Query(t.Context(), indexquery.Query{GenerationLog: true})
+		if err == nil && result.OldestPutAt == 0 {
+			return errors.New("the PUT has no internal upload")
+		}
+		return err
+	})
+	time.Sleep(3 * time.Second)
+	require.Equal(t, http.StatusNoContent,
+		sendRequest("gateway-1", http.MethodDelete, "large", client, time.Now(), nil))
+	_, err = largeSender.Write(make([]byte, halfSize))
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, <-statuses)
+	require.Equal(t, http.StatusNotFound, sendRequest("gateway-1", http.MethodHead, "large", client, time.Now(), nil))
 }
 
 // holdingTransport fails the first request, and keeps it as a proxy can.

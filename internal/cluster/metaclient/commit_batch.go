@@ -97,10 +97,17 @@ func (c *Core) completeProposals(
 	}
 	for index, pending := range sent {
 		outcome := result.Results[index]
+		isSuperseded := outcome.Error != nil && outcome.Error.Message == indexcmd.ErrSuperseded.Message
+		mayPrecede := isSuperseded && built.Commands[index].SlowBody != nil && pending.canBackdate()
 		switch {
 		case outcome.Error != nil && outcome.Error.Code == model.CodeBatchFull:
 			retries = append(retries, pending)
-		case outcome.Error != nil && outcome.Error.Message == indexcmd.ErrSuperseded.Message:
+		case mayPrecede && pending.needsProbe():
+			pending.complete(indexcmd.CommandResult{Error: errNeedsProbe})
+		case mayPrecede && pending.startBackdating():
+			c.conflicts.Inc()
+			retries = append(retries, pending)
+		case isSuperseded:
 			c.delayedConflicts.Inc()
 			pending.complete(outcome)
 		case outcome.Error == nil || outcome.Error.Code != model.CodeConflict:

@@ -55,10 +55,14 @@ func (p *Proposal) recordConflict(reading *clockReading) (isRepeated bool) {
 	return !p.isDelayed || (reading != nil && p.delayedConflictCount <= maxDelayedClaims)
 }
 
+func (p *Proposal) canBackdate() bool {
+	put := p.command.PutObject
+	return put != nil && put.Upload != 0 && !p.command.IsBackdated
+}
+
 // startBackdating follows a final conflict, and reports whether the command is sent once more.
 func (p *Proposal) startBackdating() (isRepeated bool) {
-	put := p.command.PutObject
-	if put == nil || put.Upload == 0 || p.command.IsBackdated {
+	if !p.canBackdate() {
 		return false
 	}
 	p.command.IsBackdated, p.conflictReading, p.delayedConflictCount = true, nil, maxDelayedClaims

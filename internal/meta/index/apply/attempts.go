@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -20,7 +21,8 @@ import (
 //
 // Only the dates of one client are compared, so its clock may be wrong. Cases 2 and 3 apply only to a command
 // with an indexcmd.Lateness, so another host with a fast clock behind the same address cannot cause them. If only
-// the body is late, they apply to the changes that followed the header.
+// the body is late, they apply to the changes that followed the header. A PUT that case 2 finds overtaken
+// during its body may still be backdated to before that change, and the removal of a version does not overtake it.
 //
 // Example: a client signs a PUT at second 10, gives up, and signs it again at second 11. Somebody deletes the
 // key, and a proxy then delivers the first PUT. Case 1 or 3 refuses it. With a retry at second 12, case 2 does too.
@@ -40,22 +42,40 @@ func (t *Transaction) applyAttempt(command *indexcmd.Command) (result indexcmd.C
 	if err := t.rankAmongRetries(attempt, command.UniqueCall); err != nil {
 		return result, err
 	}
-	retryIndex, err := t.findIdenticalRetry(attempt, command.SlowBody)
+	retryIndex, laterIndex, err := t.findLaterChanges(command)
 	if err != nil {
 		return result, err
 	}
 	// The check for conflicts then finds the changes that have followed the retry.
 	followsRetry := retryIndex != 0 && retryIndex < t.batch.knownIndex
 	if followsRetry {
-		t.batch.knownIndex, t.batch.deadlineIndex = retryIndex, min(retryIndex, t.batch.deadlineIndex)
+		t.lowerKnownIndex(retryIndex)
+	}
+	if laterIndex != 0 {
+		t.lowerKnownIndex(t.findBackdatingIndex(command.PutObject, laterIndex) - 1)
 	}
 	result, err = t.applyCommand(command)
 	if err == nil {
-		t.recordSignedChange(attempt)
-	} else if followsRetry && model.CodeOf(err) == model.CodeConflict {
+		t.recordSignedChange(command)
+	} else if (followsRetry || laterIndex != 0) && model.CodeOf(err) == model.CodeConflict {
 		err = indexcmd.ErrSuperseded
 	}
 	return result, err
+}
+
+func (t *Transaction) lowerKnownIndex(index model.LogIndex) {
+	t.batch.knownIndex, t.batch.deadlineIndex = min(index, t.batch.knownIndex), min(index, t.batch.deadlineIndex)
+}
+
+// findBackdatingIndex returns the log index of the change that put must precede in order to precede laterIndex.
+// That is an earlier one if it has fixed the upload's position among the versions.
+func (t *Transaction) findBackdatingIndex(put *indexcmd.PutObject, laterIndex model.LogIndex) model.LogIndex {
+	target := indexcmd.ObjectKey{Bucket: put.Bucket, Key: put.Object.Key}
+	row := t.ReadBackdatable(encodeBackdatableKey(indexcmd.UploadRef{Target: target, ID: put.Upload}))
+	if row == nil || row.OvertakenIndex == 0 {
+		return laterIndex
+	}
+	return min(laterIndex, row.OvertakenIndex)
 }
 
 // GetAttemptPeriods returns the previous and the current period, which are equal in the first.
@@ -114,14 +134,13 @@ func (c *Caches) cacheRetry(period, call uint64) {
 	c.retryExpiries[call%retrySlotCount] = uint32(period + 2)
 }
 
-// findIdenticalRetry applies case 2, and returns the log index of the first retry of case 3, or zero.
-// body may be nil.
-func (t *Transaction) findIdenticalRetry(
-	attempt *indexcmd.Attempt, body *indexcmd.SlowBody,
-) (retryIndex model.LogIndex, _ error) {
+// findLaterChanges applies case 2, and returns the log index of the first retry of case 3, or zero. For a backdated
+// PUT, laterIndex is that of the first change of case 2 during its body, or zero.
+func (t *Transaction) findLaterChanges(command *indexcmd.Command) (retryIndex, laterIndex model.LogIndex, _ error) {
+	attempt, body := command.Attempt, command.SlowBody
 	lateness := attempt.Lateness
 	if lateness == nil {
-		return 0, nil
+		return 0, 0, nil
 	}
 	isHeaderLate := body == nil || !body.IsHeaderOnTime
 	followsHeader := func(change rows.SignedChange) bool { return body != nil && change.Index > body.StartIndex }
@@ -142,28 +161,38 @@ func (t *Transaction) findIdenticalRetry(
 			// With an equal date, this request may have been signed almost a second later.
 			considerRetry(t.ReadSignedChange(period, scope, own), lateness.MinRetryAge+time.Second.Milliseconds())
 			for change := range t.ScanSignedChanges(period, scope, attempt.SignedAt) {
-				if change.SignedAt > lateness.LastConcurrentDate && (isHeaderLate || followsHeader(change)) {
-					return 0, indexcmd.ErrSuperseded
+				isLater := change.SignedAt > lateness.LastConcurrentDate && (isHeaderLate || followsHeader(change))
+				overtakesPut := command.PutObject != nil && followsHeader(change)
+				switch {
+				case !isLater:
+				case overtakesPut && change.IsVersionRemoval: // Both orders leave the same versions.
+				case overtakesPut && command.IsBackdated:
+					laterIndex = min(cmp.Or(laterIndex, change.Index), change.Index)
+				default:
+					return 0, 0, indexcmd.ErrSuperseded
 				}
 				considerRetry(change, lateness.MinRetryAge)
 				t.batch.work++
 			}
 		}
 	}
-	return retryIndex, nil
+	return retryIndex, laterIndex, nil
 }
 
-// isUnchangedSince is true only if the reads of findIdenticalRetry would find nothing. Its scan after the highest
+// isUnchangedSince is true only if the reads of findLaterChanges would find nothing. Its scan after the highest
 // date wraps around.
 func (t *Transaction) isUnchangedSince(scope rows.PeriodScope, signedAt uint32) bool {
 	unchangedSince, isPrefetched := t.UnchangedScopes[scope]
 	return isPrefetched && unchangedSince <= signedAt && signedAt < math.MaxUint32
 }
 
-func (t *Transaction) recordSignedChange(attempt *indexcmd.Attempt) {
+func (t *Transaction) recordSignedChange(command *indexcmd.Command) {
+	attempt, deletion := command.Attempt, command.DeleteObject
 	_, period := t.GetAttemptPeriods()
 	change := rows.SignedChange{
 		SignedAt: attempt.SignedAt, Fingerprint: attempt.Fingerprint, Index: t.batch.index, Time: t.batch.time,
+		IsVersionRemoval: t.Format >= model.Format6 && deletion != nil &&
+			deletion.Version != model.LatestVersion && deletion.Version != model.NullVersion,
 	}
 	for _, scope := range attempt.Scopes {
 		t.setRow(change.EncodeKey(period, scope), change.Encode())

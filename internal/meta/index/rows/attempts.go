@@ -17,6 +17,8 @@ type SignedChange struct {
 	Index                 model.LogIndex
 	// Time is the timestamp of the command's batch.
 	Time int64
+	// IsVersionRemoval marks the delete of a version by its ID, other than "null". It needs model.Format6.
+	IsVersionRemoval bool
 }
 
 // EncodeKey returns the row's key. The rows of a scope sort by SignedAt, so a write needs no read.
@@ -28,7 +30,11 @@ func (c SignedChange) EncodeKey(period, scope uint64) []byte {
 // Encode returns the row's value.
 func (c SignedChange) Encode() []byte {
 	value := binary.AppendUvarint(make([]byte, 0, 2*binary.MaxVarintLen64), uint64(c.Index))
-	return binary.AppendUvarint(value, uint64(c.Time))
+	value = binary.AppendUvarint(value, uint64(c.Time))
+	if c.IsVersionRemoval {
+		value = append(value, 1)
+	}
+	return value
 }
 
 // ScanSignedChanges yields the rows of scope in period whose SignedAt is after signedAt, by ascending SignedAt.
@@ -73,8 +79,8 @@ func (r *Reader) ReadSignedChange(period, scope uint64, key SignedChange) Signed
 
 func (r *Reader) decodeSignedChange(change SignedChange, value []byte) SignedChange {
 	index, rest := r.DecodeUvarint(value)
-	timestamp, _ := r.DecodeUvarint(rest)
-	change.Index, change.Time = model.LogIndex(index), int64(timestamp)
+	timestamp, rest := r.DecodeUvarint(rest)
+	change.Index, change.Time, change.IsVersionRemoval = model.LogIndex(index), int64(timestamp), len(rest) > 0
 	return change
 }
 
