@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"photostore/internal/base/wait"
 	"photostore/internal/gateway/httpserver"
@@ -16,7 +19,7 @@ const (
 )
 
 // probeClient is metaclient.Silence.Probe. An open socket acknowledges new data, and a closed one answers with a reset.
-func (r *requester) probeClient(ctx context.Context) error {
+func (r *requester) probeClient(ctx context.Context) (roundTrip time.Duration, _ error) {
 	r.socket.admission.Slot.BeginWait()
 	defer r.socket.admission.Slot.EndWait()
 	httpserver.SendFirstByte(r.writer)
@@ -25,13 +28,21 @@ func (r *requester) probeClient(ctx context.Context) error {
 		info, infoErr := r.socket.getTCPInfo()
 		// A reset also empties the send queue, so this check comes second.
 		if err := r.CheckConnected(); err != nil {
-			return err
+			return 0, err
 		}
 		if infoErr == nil && info.Unacked+info.Notsent_bytes == 0 {
 			r.isProven.Store(true)
-			return nil
+			return getMinRoundTrip(info), nil
 		}
 		err = wait.Sleep(ctx, interval)
 	}
-	return err
+	return 0, err
+}
+
+// getMinRoundTrip returns zero if the kernel has no sample. Unlike a measured duration, it includes no pause or loss.
+func getMinRoundTrip(info *unix.TCPInfo) time.Duration {
+	if info.Min_rtt == math.MaxUint32 {
+		return 0
+	}
+	return time.Duration(info.Min_rtt) * time.Microsecond
 }

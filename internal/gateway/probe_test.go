@@ -28,7 +28,7 @@ func TestProbeOfAnOpenSocketLeavesItsResponsesIntact(t *testing.T) {
 			}
 			gateway := startServer(t, config, func(writer http.ResponseWriter, request *http.Request) {
 				client := getRequester(request)
-				if client.probeClient(request.Context()) == nil && client.GetTiming().Silence == nil {
+				if _, err := client.probeClient(request.Context()); err == nil && client.GetTiming().Silence == nil {
 					writer.WriteHeader(http.StatusAccepted)
 				}
 			})
@@ -56,7 +56,8 @@ func TestProbeFindsAClosedSocketWhoseFINWasLost(t *testing.T) {
 	gateway := startServer(t, Config{}, func(_ http.ResponseWriter, request *http.Request) {
 		sockets <- getRequester(request).socket
 		<-closed
-		results <- getRequester(request).probeClient(t.Context())
+		_, err := getRequester(request).probeClient(t.Context())
+		results <- err
 	})
 	client := dialEthernet(t, gateway.address)
 	_, err := io.WriteString(client, formatRequest("DELETE", "/", 0))

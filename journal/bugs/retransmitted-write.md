@@ -12,7 +12,7 @@ that time. After a conflict, the gateway sends the `H` of the status line. An op
 A closed one answers with a reset. A write that nginx confirms has had such a round trip already.
 
 **Cost.** A write on an idle connection adds one entry to its batch, and may add one point read to the index. If its target changed while the connection was idle,
-it takes one more commit, one round trip and the peer's delayed ACK, which is 40 ms on Linux. That time counts towards the 250 ms after which a concurrent change of the key refuses it.
+it takes one more commit, one round trip and the peer's delayed ACK, which is 40 ms on Linux. All but [the round trip](distant-writer-starves.md) counts towards the 250 ms after which a concurrent change of the key refuses it.
 A client must read the status line to its end, and not with a single `recv`.
 
 **Limits.** A probe proves only that the TCP peer is open, which may be a proxy. The commands of one batch do not conflict, so a retransmitted write still

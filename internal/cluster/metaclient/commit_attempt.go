@@ -92,8 +92,9 @@ func (c *Core) measureLateness(pending *Proposal, known *indexquery.State) (*ind
 	isHeaderOnTime := headerLag >= 0 && headerLag < maxPromptLag
 	// The arrival of later bytes does not show that the client still waits, because a proxy may have held them.
 	waitedUntil := selectLater(pending.arrivedAt, timing.SendingAt).Add(MaxUndetectedDelay)
-	isBodyLate := timing.DelayStart.After(waitedUntil) && known.Format >= model.Format6 &&
-		(!isHeaderOnTime || headerLag+timing.DelayStart.Sub(pending.arrivedAt) >= maxPromptLag)
+	endedAt := timing.DelayStart.Add(-timing.probeRoundTrip)
+	isBodyLate := endedAt.After(waitedUntil) && known.Format >= model.Format6 &&
+		(!isHeaderOnTime || headerLag+endedAt.Sub(pending.arrivedAt) >= maxPromptLag)
 	if isHeaderOnTime && !isBodyLate {
 		return nil, nil
 	}

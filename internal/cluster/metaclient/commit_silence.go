@@ -22,7 +22,8 @@ import (
 type Silence struct {
 	Start time.Time
 	// Probe fails unless the peer's socket is open. It is called on the goroutine of the commit, after the body's end.
-	Probe func(ctx context.Context) error
+	// roundTrip is the part of its duration that the distance to the peer explains.
+	Probe func(ctx context.Context) (roundTrip time.Duration, _ error)
 }
 
 // errNeedsProbe is the result of a command whose target has changed during its Silence.
@@ -57,13 +58,15 @@ func (c *Client) repeatAfterProbe(
 	if len(repeated) == 0 {
 		return nil
 	}
-	if err := timing.Silence.Probe(ctx); err != nil {
+	roundTrip, err := timing.Silence.Probe(ctx)
+	if err != nil {
 		for _, position := range positions {
 			results[position].Error = newDroppedError(err)
 		}
 		return nil //nolint:nilerr // The other commands keep their results.
 	}
-	timing.Silence = nil
+	// The peer has waited for the round trip. It may be a proxy whose client has left, so any other delay still counts.
+	timing.Silence, timing.DelayStart, timing.probeRoundTrip = nil, timing.DelayStart.Add(roundTrip), roundTrip
 	newResults, err := c.awaitResults(ctx, repeated, timing, checkClient)
 	for index, result := range newResults {
 		results[positions[index]] = result

@@ -37,10 +37,11 @@ func TestOnlyAChangeDuringTheSilenceCausesAProbe(t *testing.T) {
 			client, probeCount := startFakeGroup(t, group), 0
 			_, err := client.RefreshState(t.Context())
 			require.NoError(t, err)
-			silence := &Silence{Start: time.Now().Add(-MaxUndetectedDelay), Probe: func(context.Context) error {
+			silence := &Silence{Start: time.Now().Add(-MaxUndetectedDelay)}
+			silence.Probe = func(context.Context) (time.Duration, error) {
 				probeCount++
-				return test.probeErr
-			}}
+				return 0, test.probeErr
+			}
 			time.Sleep(2 * historyResolution)
 			client.ObserveState(group.updateState(func(s *indexquery.State) { s.Index = 50 }))
 			requester := &fakeRequester{checkConnected: func() error { return nil }, timing: newTiming(time.Now())}
@@ -54,5 +55,27 @@ func TestOnlyAChangeDuringTheSilenceCausesAProbe(t *testing.T) {
 			require.NoError(t, err)
 			require.EqualValues(t, 5, result.Version)
 		})
+	}
+}
+
+// The request ended an hour ago, and its key has changed since.
+func TestOnlyTheRoundTripOfAProbeExtendsTheDeadline(t *testing.T) {
+	for roundTrip, isCommitted := range map[time.Duration]bool{time.Minute: false, 2 * time.Hour: true} {
+		group := &fakeGroup{}
+		group.onCommit = func(_ context.Context, _ string, encoded []byte) (indexcmd.BatchResult, error) {
+			if _, isDelayed := decodeBatch(t, encoded).DelayedKnownIndexes[0]; isDelayed {
+				conflict := model.Errorf(model.CodeConflict, "the key changed")
+				return newBatchResult(indexcmd.CommandResult{Error: conflict}), nil
+			}
+			return newBatchResult(indexcmd.CommandResult{}), nil
+		}
+		client, endedAt := startFakeGroup(t, group), time.Now().Add(-time.Hour)
+		requester := &fakeRequester{checkConnected: func() error { return nil }, timing: newTiming(endedAt)}
+		requester.timing.Silence = &Silence{
+			Start: endedAt.Add(-time.Second),
+			Probe: func(context.Context) (time.Duration, error) { return roundTrip, nil },
+		}
+		_, err := client.CommitFor(t.Context(), requester, newDeleteProposal("a").command)
+		require.Equal(t, isCommitted, err == nil, "round trip %v: %v", roundTrip, err)
 	}
 }

@@ -24,6 +24,8 @@ type RequestTiming struct {
 	Signing   Signing
 	// Silence is nil if the request followed the gateway's last bytes within MaxUndetectedDelay, or after a probe.
 	Silence *Silence
+	// probeRoundTrip is the duration by which a probe has advanced DelayStart past the end of the request.
+	probeRoundTrip time.Duration
 	// ConnectionID, unless zero, is shared by the requests of one connection, which are served in their order.
 	ConnectionID uint64
 	// BucketName is the bucket in the request's URL. Its commands have the ID that the name had after any delay.
