@@ -88,7 +88,7 @@ The rule took the first address of `X-Forwarded-For` from any peer. A holder of 
 ## The three rules in full
 
 1. **The connection is closed.** The gateway drops the write. A client must therefore not half-close its connection. If the target changed while the connection was silent,
-   the gateway first [proves by a round trip](bugs/retransmitted-write.md) that it is open.
+   the gateway first [proves by a round trip](bugs/retransmitted-write.md) that it is open. Behind a proxy, that proves nothing about the client.
 2. **The store has delayed the write by more than 250 ms.** The write gets 503 if it would undo a request that arrived after those 250 ms and
    changed the same key, part or bucket setting, or deleted the bucket. The time in which the client is still sending does not count. A pause of the gateway counts,
    and so do the duration of a copy and the processing of an upload's last 80 MiB, which socket buffers can hold.

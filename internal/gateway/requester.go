@@ -28,7 +28,7 @@ type requester struct {
 	socket *clientSocket
 	writer http.ResponseWriter
 	// silentSince precedes the sending of the request, unless that was pipelined. isProven means that a round trip
-	// follows the request's end: a probe, or the confirmation by nginx.
+	// to the TCP peer follows the request's end: a probe, or the confirmation by nginx, which its client never sees.
 	silentSince uptime
 	isProven    atomic.Bool
 	// The request's header arrived between earliestArrival and arrivedAt.

@@ -9,18 +9,23 @@ retransmits the request alone, and sends the FIN only after the ACK.
 
 **Fix.** A request can be as old as the gateway's last bytes on its connection. If it follows them by over 250 ms, its command carries the log index of
 that time. After a conflict, the gateway sends the `H` of the status line. An open socket acknowledges it, and the command is sent as any other.
-A closed one answers with a reset. A write that nginx confirms has had such a round trip already.
+A closed one answers with a reset. A write that nginx confirms is not probed, because that confirmation is a round trip to nginx already.
 
 **Cost.** A write on an idle connection adds one entry to its batch, and may add one point read to the index. If its target changed while the connection was idle,
 it takes one more commit, one round trip and the peer's delayed ACK, which is 40 ms on Linux. All but [the round trip](distant-writer-starves.md) counts towards the 250 ms after which a concurrent change of the key refuses it.
 A client must read the status line to its end, and not with a single `recv`.
 
-**Limits.** A probe proves only that the TCP peer is open, which may be a proxy. The commands of one batch do not conflict, so a retransmitted write still
+**Limits.** The bug remains behind every proxy, the shipped nginx and HAProxy configurations included. A probe or a confirmation reaches only the proxy, which receives the client's FIN
+one round trip after the request. With an outage of 4 s and a round trip of 80 ms, 5 of 5 uploads were lost behind each, and 0 of 10 without a proxy. The scenario `retransmitted_delete_behind_proxy` shows it.
+
+The commands of one batch do not conflict, so a retransmitted write still
 follows a later one that reaches the same gateway within the same few milliseconds.
 
 | Option | Outcome |
 |---|---|
 | Wait one round trip for the FIN | Rejected: it can be lost too |
+| Probe the writes that nginx confirms too | Built: 5 of 5 were still lost, because nginx's kernel acknowledges the probe |
+| Refuse a write whose key changed after its signature's date | Rejected: a client with a slow clock could not write a key that another had just changed |
 | Probe every write after a silence | Rejected: 40 ms for most writes of a connection pool |
 | An unsolicited `100 Continue`, or urgent data | Rejected: some clients fail on the first, and a middlebox that clears the flag puts the second into the stream |
 | The kernel's `Last_data_sent` as the start of the silence | Rejected: it moves with each retransmission of the previous response |

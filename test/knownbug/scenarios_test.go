@@ -50,6 +50,7 @@ var scenarios = []struct {
 	{name: "restart_after_loss_of_zone"},
 	{name: "restore_leaves_one_log_node"},
 	{name: "restore_without_write_quorum"},
+	{name: "retransmitted_delete_behind_proxy"},
 	{name: "rewritten_version_counts_as_lost"},
 	{name: "salvaged_bucket_lacks_deny"},
 	{name: "slow_host_expires_first_uploads"},

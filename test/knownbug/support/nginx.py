@@ -10,13 +10,18 @@ from scenario import EXTRA_PORT, REPOSITORY_ROOT, wait_until_listening
 PROXY_PORT = EXTRA_PORT + 1
 
 
-def start_nginx(cluster: Cluster, gateway_addresses: list[str], **client_config: Any) -> Any:
-    """Runs the shipped configuration with local addresses and paths, and returns a client for it."""
+def start_nginx(cluster: Cluster, gateway_addresses: list[str], extra_listen_address: str = "", **client_config: Any) -> Any:
+    """Runs the shipped configuration with local addresses and paths, and returns a client for it.
+
+    nginx also serves HTTP at extra_listen_address, unless that is empty.
+    """
     root = cluster.root
     (root / "proxy.pem").write_text("".join((cluster.directory / name).read_text() for name in ("certificate.pem", "key.pem")))
     text = (REPOSITORY_ROOT / "deploy/nginx/photostore.conf").read_text()
     replacements = {"192.0.2.1:9000": gateway_addresses[0], "192.0.2.2:9000": gateway_addresses[1],
                     "/etc/photostore/proxy.pem": f"{root}/proxy.pem", "listen 443": f"listen 127.0.0.1:{PROXY_PORT}"}
+    if extra_listen_address:
+        replacements["listen 443"] = f"listen {extra_listen_address}:{PROXY_PORT}; {replacements['listen 443']}"
     for shipped_text, local_text in replacements.items():
         assert shipped_text in text, f"the configuration lacks {shipped_text!r}"
         text = text.replace(shipped_text, local_text)
