@@ -13,3 +13,17 @@ The small objects are `scripts/bench-main-job.sh --photos 20000 --concurrency 51
 The hard disks are `SCENARIO=ssd-cold DURATION_SECONDS=25 scripts/bench-hard-disks.sh` at 1,200 requests/s, with the p99 of GET and PUT.
 
 The host withheld CPU time in the first run of each release, and in the second run of 0.5.0 with small objects. Only the third pair is comparable, and it is level. So no cost was seen, and no gain is established.
+
+## With the recovery log's backpressure
+
+Backpressure, the audit of the log, the new rules for late writes, the shared manifests and the renewal of uploads followed. They too were timed together against 0.5.0, in turn on the same kind of machine, after one untimed run each.
+That code still had [the early refusals](disk-overload.md) that were removed afterwards. No request failed.
+
+| Work | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Small objects for 10 s with seed 9113, requests/s | 94,850; 92,028; 91,944; 92,901; 97,376 | 93,930; 99,662; 96,666; 94,420; 91,797 |
+| The servers' CPU time for one of those, µs | 153; 158; 158; 155; 148 | 153; 146; 150; 153; 157 |
+| `FEED=small-reads SCENARIO=ssd` at 1,700 requests/s for 30 s: GET / PUT p99, ms | 50 / 758; 38 / 72; 55 / 618 | 38 / 112; 40 / 963; 38 / 151 |
+
+The small objects are level. On hard disks, 0.6.0 met the limits in two of three runs and 0.5.0 in one, which does not establish a gain.
+Each run draws other sizes and arrivals, and the PUT limit was missed whenever a disk wrote about 70 MB/s or more.

@@ -44,6 +44,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Skew between gateways made an overwritten upload current after a restore](clock-skew-reorders-uploads.md)
 - [A brief backward clock step stopped a sole member's lifecycle rules](clock-step-delays-lifecycle.md)
 - [A lifecycle rule aborted uploads in a closed cluster](closed-cluster-aborts-uploads-by-rule.md)
+- [Clients that wait for each answer got 503 for as long as they ran](closed-loop-refusals.md)
 - [A PUT that got 412 replaced the object after a restore](collected-failure-record.md)
 - [`collection off` failed while all data nodes were down](collection-off-needs-data-nodes.md)
 - [`collection off` failed while a restarted group waited for its data nodes](collection-off-refused-after-group-restart.md)
@@ -142,12 +143,15 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [fsck reported faults when it could not connect](fsck-exit-status.md)
 - [`fsck` reported orphans directly after `finish-restore`](fsck-orphans-after-restore.md)
 - [An archive on a full disk never removed its expired files](full-archive-disk-never-expires.md)
+- [Deletes stopped on a full cluster while one rack was down](full-cluster-without-a-rack-stops-deletes.md)
 - [A full disk blocked a rebalancing](full-disk-blocked-rebalancing.md)
 - [Full data disks without a `progress` file refuse deletes](full-disk-without-progress-file.md)
+- [A full recovery log blocked the data nodes' confirmations](full-log-blocks-confirmations.md)
 - [A metadata node stopped when other files took its disk's reserve](full-metadata-disk-stops-node.md)
 - [A full node blocked the repair of its own damage](full-node-blocked-repair.md)
 - [A full receiver blocked a retirement](full-receiver-blocked-retirement.md)
 - [A full spool truncated downloads and failed uploads](full-spool-truncates-downloads.md)
+- [A full SSD dropped frames that no segment held](full-ssd-drops-frames.md)
 - [One fast clock hid the age of all later backups](future-backup-time.md)
 - [`check-erased` passed over a delete marker with a future date](future-date-passes-check-erased.md)
 - [A gateway that started before its members kept using another cluster](gateway-keeps-wrong-cluster.md)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"photostore/test/knownbug"
 )
 
 const (
@@ -34,10 +36,21 @@ func TestClosedLoopClientsAreNotRefusedHoweverTheyStart(t *testing.T) {
 	}
 }
 
+// The bound on bytes in flight holds the reads of linkWindow, which are those of diskReadRate/2 clients.
 func TestClosedLoopClientsWithinTheBoundAreNotRefusedAfterAnOverload(t *testing.T) {
 	t.Parallel()
-	// The bound on bytes in flight holds the reads of linkWindow.
-	const clientCount, recoveredAfter = diskReadRate / 2, 20 * time.Second
+	assert.NoError(t, findRefusalAfterOverload(t, diskReadRate/2))
+}
+
+func TestKnownBugClosedLoopProlongsAnOverload(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, findRefusalAfterOverload(t, diskReadRate))
+}
+
+// findRefusalAfterOverload returns an error that one of clientCount waiting clients gets 5 to 25 s after an overload.
+func findRefusalAfterOverload(t *testing.T, clientCount int) (refusal error) {
+	const recoveredAfter, duration = 20 * time.Second, 40 * time.Second
+	var recordRefusal sync.Once
 	runLinkModel(t, func(t *testing.T, link *linkModel) {
 		link.photoTime = diskPhotoTime
 		var clients sync.WaitGroup
@@ -45,10 +58,11 @@ func TestClosedLoopClientsWithinTheBoundAreNotRefusedAfterAnOverload(t *testing.
 		start := time.Now()
 		for range clientCount {
 			clients.Go(func() {
-				for time.Since(start) < recoveredAfter {
-					_ = link.readBlob(t.Context(), diskReadSize) // The overload refuses these clients too.
+				for elapsed := time.Duration(0); elapsed < duration; elapsed = time.Since(start) {
+					if err := link.readBlob(t.Context(), diskReadSize); err != nil && elapsed >= recoveredAfter {
+						recordRefusal.Do(func() { refusal = err })
+					}
 				}
-				repeatTransfers(t, 1, diskReadSize, 20*time.Second, link.readBlob)
 			})
 		}
 		time.Sleep(5 * time.Second)
@@ -62,6 +76,7 @@ func TestClosedLoopClientsWithinTheBoundAreNotRefusedAfterAnOverload(t *testing.
 		}
 		assert.Positive(t, refusalCount.Load())
 	})
+	return refusal
 }
 
 func TestStallBelowTheCapacityOfADiskCausesNoRefusal(t *testing.T) {
