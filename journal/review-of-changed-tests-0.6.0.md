@@ -98,3 +98,6 @@ The review found these by reading. No assertion changed.
 | `TestDelayIncludesAPauseOfTheProcess` | It counted the child's lines as pauses, so a starved parent exceeded the limit | It counts the pauses |
 
 `TestIndexIsRestorableAfterANewMemberHasLed` still needs a transfer of leadership within 2 s, after which the product gives the entries up.
+
+**One reversed expectation.** A case of `test/gateway/attempts_test.go` sends a small PUT whose body arrives after a DELETE that its client signed 2 s later. It expected 200, and now expects 503, because 200 revives the key.
+An independent test of the clients called that less strict, since the case had also guarded slow uploads against [needless refusals](bugs/slow-upload-refused.md). A new case of 24 MiB guards those. The small case keeps its 503.

@@ -92,6 +92,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A key that may not delete destroyed objects by overwriting them](deny-deletes-key-overwrites.md)
 - [A member that was known to differ stopped the intact leader](differing-member-disputes-checksum.md)
 - [Members kept answering when no majority agreed on a checksum](disputed-checksum.md)
+- [A distant client could not write a busy key](distant-writer-starves.md)
 - [One key's XML bodies got those of other keys refused](document-pool-without-shares.md)
 - [A zone without a copy, and wrong advice after the loss of two zones](domains-without-a-copy.md)
 - [Slow downloads of a large object took a gateway far above its memory](downloads-each-keep-a-manifest.md)
@@ -478,6 +479,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [One slow host made lifecycle rules delete new uploads](slow-host-expires-new-uploads.md)
 - [A leader's slow clock skipped the repair delay](slow-leader-skips-repair-delay.md)
 - [A learner with a slow disk was never promoted under steady writes](slow-learner.md)
+- [A steady upload got 503 when its own client changed the key](slow-upload-refused.md)
 - [With one slow voter, no leader was elected](slow-voter-prevents-election.md)
 - [Slow data disks made every write fail](slow-witness-discarded.md)
 - [The gate ended a small overload too early](small-overload-ends-too-early.md)
