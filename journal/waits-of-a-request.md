@@ -131,3 +131,7 @@ Afterwards the generators read back 5.6 million keys, including every preloaded 
 Of the 23.5 ms in the gateway, the four round trips and three syncs take 17, against 10.4 by the limit. Both ends of each pass through tunnels on machines whose hosts withhold CPU time, and three of them wait for the slowest of a quorum.
 The waits for batches take 4.7 ms, and shortening them cost the leader what it saved. Only a frame beside Raft would remove a whole round trip, and it needs another argument for detecting rollbacks.
 A run on dedicated machines would show how much of the rest is the store's own.
+
+## The release's code at full size
+
+**Question, written before the run.** The recovery log's backpressure, its audit and the queue for confirmations have met only one machine. Does the backpressure throttle 300 nodes at their highest rate, and do the limits now hold through a zone's return?
