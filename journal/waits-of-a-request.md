@@ -135,3 +135,25 @@ A run on dedicated machines would show how much of the rest is the store's own.
 ## The release's code at full size
 
 **Question, written before the run.** The recovery log's backpressure, its audit and the queue for confirmations have met only one machine. Does the backpressure throttle 300 nodes at their highest rate, and do the limits now hold through a zone's return?
+
+One run of f649736e on a third cluster of the same layout gave these figures. Its hosts withheld more CPU time than in the quiet minute above, and up to 70% from one data host.
+
+| Offered, a second | Completed a second | Failed by the store | GET p50 / p99, ms | PUT p50 / p99, ms | A commit at the leader, p50: Raft; recovery log, ms | Median data host: withheld; idle |
+|--:|--:|--:|--:|--:|--:|--:|
+| 68,000 for 60 s | 68,000 | 0 | 14 / 77 | 46 / 123 | 9; 10 | 7%; 50% |
+| 270,000 for 15 s | 232,000 | 0 | 500 / 2,425 | 602 / 2,507 | 9; 26 | 12%; 13% |
+| 400,000 for 15 s | 228,000 | 0, and the generators dropped 274,876 | 6,193 / 10,224 | 6,291 / 10,355 | | |
+
+The ceiling is below the 300,000 of the second cluster, and near the first one's. At 270,000 the data hosts were nearly saturated, and a PUT spent 67 ms there and 94 ms in its commit. The members logged no warning.
+No other build ran on these machines, so the run does not separate the backpressure from the machines. 0b84811e, which reached 300,000, already had it.
+
+The leader's zone was then cut off, lost power, and returned after 35 s, at 68,000 requests/s. None of 4.8 million requests failed.
+
+| Period | PUT p50, ms | PUT p99 of each second, ms | GET p99 of each second, ms |
+|---|--:|--:|--:|
+| 6 s before the cut | 43 to 51 | 92 to 109 | 46 to 72 |
+| The two seconds of the cut | 55 to 60 | 614; 381 | 208; 122 |
+| The outage | 38 to 56 | 97 to 255 | 65 to 181 |
+| 7 s of the return | 54 to 135 | 253 to 1,012 | 137 to 215 |
+
+**The return still misses the limits,** so the queue for confirmations did not remove its cause at full size. All 3,474,451 keys read back correctly, `fsck` found no fault, and the status reported an exact restore as possible.

@@ -162,6 +162,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A header that stalled got status 400](header-timeout-status.md)
 - [A held attempt took effect after its retry had been answered](held-attempt-follows-its-retry.md)
 - [A PUT whose body a proxy held revived a deleted object](held-body-revives-object.md)
+- [A held PUT revived a key whose versions its client had removed](held-put-revives-purged-key.md)
 - [A long release name left the storage nodes without pods](helm-long-name-creates-no-pods.md)
 - [A `helm upgrade` that added zones deleted every node](helm-upgrade-deletes-the-nodes-of-a-zone.md)
 - [Huge pages let a metadata node exceed `--memory`](huge-pages-exceed-memory.md)

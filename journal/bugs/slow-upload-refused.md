@@ -5,25 +5,25 @@
 **Symptom.** A PUT streamed for 4 s. After 2.7 s its client overwrote the key, tagged it or deleted a version by its ID. 12 of 12 uploads got 503, also those of 20 MiB.
 Beside one overwrite a second, all three attempts of the SDK failed.
 
-**Cause.** The attempt rule's refusal was final, so the gateway never asked for backdating. It also counted the removal of a version, which a PUT cannot undo.
+**Cause.** The attempt rule's refusal was final, so the gateway never asked for backdating.
 
 **Fix.** The gateway sends a refused PUT of several blobs again as a backdated one, and the index orders it before its client's first later change.
 That is linearizable, because the two requests overlap. A held body takes the same position, so it never replaces that change. With versioning it becomes a noncurrent version.
-From format 6, the row of a signed change marks the removal of a version other than `null`. A slow PUT of any size ignores it, since both orders leave the same versions.
 
-**Cost.** Such a PUT takes up to two more commits and a probe. The row of a removal has one more byte.
+**Cost.** Such a PUT takes up to two more commits and a probe.
 
-**Limits.** 7 of those 12 uploads still get 503, because they would undo the change and cannot precede it. Only an internal upload records whether somebody has seen that a PUT is absent.
+**Limits.** At least 7 of those 12 uploads still get 503, because they would undo the change and cannot precede it. Only an internal upload records whether somebody has seen that a PUT is absent.
 
 | Case | Why it cannot precede the change |
 |---|---|
 | The PUT has at most 8 MiB, or the change comes during its first 8 MiB | It has no internal upload yet |
-| The change sets tags or an ACL with versioning, deletes the version `null` by its ID, or has a condition | The change has seen the key's versions |
+| The change sets tags or an ACL with versioning, removes a version by its ID, or has a condition | The change has seen the key's versions |
 
 | Option | Outcome |
 |---|---|
+| Ignore the removal of a version, since both orders leave the same versions | Built and removed: [it revived a deleted key](held-put-revives-purged-key.md). The count of 7 was measured with it |
 | Take a body without gaps as proof that the client waits | Rejected: a proxy can forward a buffered body steadily |
 | Create an internal upload for every body that takes over a second | Not built. It would remove the first limit, for one more commit in each slow PUT |
 
-**Tests.** `TestSlowPutPrecedesALaterChangeOfItsClient`, `TestSlowPutFollowsTheRemovalOfAVersionUnlessItIsNull`, `TestSlowPutIsRefusedIfItsUploadBeganAfterItsClientsDelete`
+**Tests.** `TestSlowPutPrecedesALaterChangeOfItsClient`, `TestSlowPutIsRefusedIfItsUploadBeganAfterItsClientsDelete`
 and the last case of `TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient`.

@@ -80,12 +80,11 @@ func TestSlowPutIsRefusedIfItsUploadBeganAfterItsClientsDelete(t *testing.T) {
 	}
 }
 
-func TestSlowPutFollowsTheRemovalOfAVersionUnlessItIsNull(t *testing.T) {
+func TestSlowPutDoesNotReviveAKeyWhoseVersionItsClientRemoved(t *testing.T) {
 	t.Parallel()
 	p := beginSlowPut(t, model.VersioningEnabled)
 	p.sendChange(buildDelete(p.bucket, "video", p.oldVersion))
-	require.Nil(t, p.finishBody())
-	require.True(t, p.isCurrent())
+	require.Equal(t, indexcmd.ErrSuperseded, p.finishBody())
 
 	p = beginSlowPut(t, model.VersioningOff)
 	p.sendChange(buildDelete(p.bucket, "video", model.NullVersion))

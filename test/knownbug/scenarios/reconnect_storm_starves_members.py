@@ -11,14 +11,14 @@ import time
 from cluster import MEMBERS, Cluster
 from scenario import IS_CONTROL, report_result
 
-NODE_COUNT, RECOVERY_SECONDS = 250, 40
+DATA_PROCESS_COUNT, RECOVERY_SECONDS = 250, 40
 
 
 def count_up_nodes(cluster: Cluster) -> int:
     return sum(node["state"] == "up" for node in cluster.get_status().get("data_nodes", []))
 
 
-with Cluster(f"--data-nodes={NODE_COUNT}", "--gateways=1") as cluster:
+with Cluster(f"--data-nodes={DATA_PROCESS_COUNT}", "--gateways=1") as cluster:
     if not IS_CONTROL:
         core = min(os.sched_getaffinity(0))
         for process in cluster.get_processes():
@@ -29,6 +29,6 @@ with Cluster(f"--data-nodes={NODE_COUNT}", "--gateways=1") as cluster:
                 cluster.send_signal(name, number)
             time.sleep(seconds)
     deadline = time.monotonic() + RECOVERY_SECONDS - 5
-    while (up_count := count_up_nodes(cluster)) < NODE_COUNT and time.monotonic() < deadline:
+    while (up_count := count_up_nodes(cluster)) < DATA_PROCESS_COUNT and time.monotonic() < deadline:
         time.sleep(1)
-    report_result(up_count < NODE_COUNT, f"the status lists {up_count} of {NODE_COUNT} data nodes as up")
+    report_result(up_count < DATA_PROCESS_COUNT, f"the status lists {up_count} of {DATA_PROCESS_COUNT} data nodes as up")

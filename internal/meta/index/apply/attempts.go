@@ -22,7 +22,7 @@ import (
 // Only the dates of one client are compared, so its clock may be wrong. Cases 2 and 3 apply only to a command
 // with an indexcmd.Lateness, so another host with a fast clock behind the same address cannot cause them. If only
 // the body is late, they apply to the changes that followed the header. A PUT that case 2 finds overtaken
-// during its body may still be backdated to before that change, and the removal of a version does not overtake it.
+// during its body may still be backdated to before that change.
 //
 // Example: a client signs a PUT at second 10, gives up, and signs it again at second 11. Somebody deletes the
 // key, and a proxy then delivers the first PUT. Case 1 or 3 refuses it. With a retry at second 12, case 2 does too.
@@ -56,7 +56,7 @@ func (t *Transaction) applyAttempt(command *indexcmd.Command) (result indexcmd.C
 	}
 	result, err = t.applyCommand(command)
 	if err == nil {
-		t.recordSignedChange(command)
+		t.recordSignedChange(attempt)
 	} else if (followsRetry || laterIndex != 0) && model.CodeOf(err) == model.CodeConflict {
 		err = indexcmd.ErrSuperseded
 	}
@@ -165,7 +165,6 @@ func (t *Transaction) findLaterChanges(command *indexcmd.Command) (retryIndex, l
 				overtakesPut := command.PutObject != nil && followsHeader(change)
 				switch {
 				case !isLater:
-				case overtakesPut && change.IsVersionRemoval: // Both orders leave the same versions.
 				case overtakesPut && command.IsBackdated:
 					laterIndex = min(cmp.Or(laterIndex, change.Index), change.Index)
 				default:
@@ -186,13 +185,10 @@ func (t *Transaction) isUnchangedSince(scope rows.PeriodScope, signedAt uint32) 
 	return isPrefetched && unchangedSince <= signedAt && signedAt < math.MaxUint32
 }
 
-func (t *Transaction) recordSignedChange(command *indexcmd.Command) {
-	attempt, deletion := command.Attempt, command.DeleteObject
+func (t *Transaction) recordSignedChange(attempt *indexcmd.Attempt) {
 	_, period := t.GetAttemptPeriods()
 	change := rows.SignedChange{
 		SignedAt: attempt.SignedAt, Fingerprint: attempt.Fingerprint, Index: t.batch.index, Time: t.batch.time,
-		IsVersionRemoval: t.Format >= model.Format6 && deletion != nil &&
-			deletion.Version != model.LatestVersion && deletion.Version != model.NullVersion,
 	}
 	for _, scope := range attempt.Scopes {
 		t.setRow(change.EncodeKey(period, scope), change.Encode())

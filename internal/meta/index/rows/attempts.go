@@ -17,8 +17,6 @@ type SignedChange struct {
 	Index                 model.LogIndex
 	// Time is the timestamp of the command's batch.
 	Time int64
-	// IsVersionRemoval marks the delete of a version by its ID, other than "null". It needs model.Format6.
-	IsVersionRemoval bool
 }
 
 // EncodeKey returns the row's key. The rows of a scope sort by SignedAt, so a write needs no read.
@@ -30,11 +28,7 @@ func (c SignedChange) EncodeKey(period, scope uint64) []byte {
 // Encode returns the row's value.
 func (c SignedChange) Encode() []byte {
 	value := binary.AppendUvarint(make([]byte, 0, 2*binary.MaxVarintLen64), uint64(c.Index))
-	value = binary.AppendUvarint(value, uint64(c.Time))
-	if c.IsVersionRemoval {
-		value = append(value, 1)
-	}
-	return value
+	return binary.AppendUvarint(value, uint64(c.Time))
 }
 
 // ScanSignedChanges yields the rows of scope in period whose SignedAt is after signedAt, by ascending SignedAt.
@@ -79,8 +73,8 @@ func (r *Reader) ReadSignedChange(period, scope uint64, key SignedChange) Signed
 
 func (r *Reader) decodeSignedChange(change SignedChange, value []byte) SignedChange {
 	index, rest := r.DecodeUvarint(value)
-	timestamp, rest := r.DecodeUvarint(rest)
-	change.Index, change.Time, change.IsVersionRemoval = model.LogIndex(index), int64(timestamp), len(rest) > 0
+	timestamp, _ := r.DecodeUvarint(rest)
+	change.Index, change.Time = model.LogIndex(index), int64(timestamp)
 	return change
 }
 
