@@ -105,6 +105,7 @@ The race detector covers the long seeded tests outside the index and salvage aga
 | `bench-metadata.sh` and `bench-restore.sh`, in every run | The bulk load, which only benchmarks use, created its bucket outside a command, and the checks of a restore read the current command | The load creates the bucket by a command. `TestBulkLoad` covers it |
 | `TestCorruptReplicaIsNeverServed` got status 200 after it had corrupted every copy | One of 160 runs at eight clusters for each core repeated it. Every node held the object twice, the harness corrupted only the first record of a file, and the GET returned the right bytes. That the gateway had written again after a stale placement is inferred. A compaction had also moved one node's records. Pauses and slow syncs, the first guesses, cause no second record | The harness corrupts every occurrence, and the case runs before any repair has left garbage. Another test that assumed exactly three holders now waits for them |
 | `TestRecoveryUnderFaults` found no prefix after `finish-restore`, once | It took the cut of the previous check as the earliest end of the prefix. That cut is too late if a lost PUT was deleted again, and the failed group had such a PUT 5 ms before it. A unit test shows that failure with an unchanged store. The run did not record the first answers, so it does not rule out that `finish-restore` dropped the object | The test requires the same answers before and after `finish-restore`, which would show such a drop |
+| `TestReplicaCountChangesUnderLoad` and `TestHistoryUnderReplicaChanges` could not raise the replica count: "it has room for 0 B" | A node keeps a tenth of its capacity for uploads, and that was the capacity of the machine's file system. It had 30 of 252 GB free just afterwards. The earlier failure in the next row may have had the same cause | Those nodes have a capacity of 16 GiB |
 | `TestReplicaCountChangesUnderLoad`, and a stall of 4 s at a load average of 200 | Unknown. Neither left an assertion or a trace, and neither was reproduced | None beyond the new arrangement |
 | A crash of the mirror's tests | Pebble pools a channel across `synctest` bubbles | None. The tests still avoid that path by their block size |
 

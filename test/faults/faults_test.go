@@ -129,8 +129,8 @@ func startRunWithoutLoad(t *testing.T, layout harness.Options, metaArguments ...
 		RackCount: layout.RackCount, ZoneCount: layout.ZoneCount, LogBytes: layout.LogBytes,
 		ReplicaCount: replicaCount, RepairDelay: repairDelay, GCGrace: gcGrace, FlashBytes: flashBytes,
 		Arguments: map[string][]string{
-			"gateway-1": {"--cache-size=0"}, "gateway-2": {"--cache-size=0"}, "data": {"--weight=100"},
-			"meta": metaArguments,
+			"gateway-1": {"--cache-size=0"}, "gateway-2": {"--cache-size=0"},
+			"data": {"--weight=100", harness.FixedCapacityFlag}, "meta": metaArguments,
 		},
 	})
 	t.Cleanup(r.saveLogs)

@@ -31,6 +31,10 @@ const (
 	processorsPerCluster, processorsPerRaceCluster = 3, 4
 )
 
+// FixedCapacityFlag is for data nodes whose replica count rises. That needs a tenth of their capacity free, which
+// would otherwise be a tenth of the machine's file system.
+const FixedCapacityFlag = "--capacity=16GiB"
+
 // Timeout bounds each wait for a condition. It is far above what a loaded machine needs.
 const Timeout = 2 * time.Minute
 

@@ -27,7 +27,10 @@ func waitForCopyCount(t *testing.T, inspector *harness.Inspector, copyCount int)
 
 func TestReplicaCountChangesUnderLoad(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 5, ReplicaCount: 2})
+	cluster := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 5, ReplicaCount: 2,
+		Arguments: map[string][]string{"data": {harness.FixedCapacityFlag}},
+	})
 	bucket, inspector := cluster.CreateBucket("photos"), cluster.NewInspector()
 	objects := putObjects(bucket)
 	load := cluster.StartLoad(harness.LoadOptions{})
