@@ -27,3 +27,6 @@ That code still had [the early refusals](disk-overload.md) that were removed aft
 
 The small objects are level. On hard disks, 0.6.0 met the limits in two of three runs and 0.5.0 in one, which does not establish a gain.
 Each run draws other sizes and arrivals, and the PUT limit was missed whenever a disk wrote about 70 MB/s or more.
+
+The final code then alternated with 0.4.0 in `scripts/bench-main-job.sh --photos 20000 --seed 5527`, without an untimed run. Its highest rates were 81,343, 105,590 and 105,609 requests/s, against 45,931, 34,767 and 90,566.
+The two low figures of 0.4.0 were not examined. It had reached 84,032 to 94,497 in an earlier series, beside 87,739 to 108,636 for this release.

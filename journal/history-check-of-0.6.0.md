@@ -10,7 +10,8 @@ changes of the replica count and of weights, re-encryption, coding and a failing
 | Before the release's fixes | Nine on four layouts, with 239 faults and 419,000 requests | No lost data and no wrong answer |
 | After the release's fixes | Four of 240 s: with SSDs, with two zones, plain and coded. They checked 116,367 operations | No violation |
 | After further fixes | Four of 180 s on the same layouts. They checked 137,043 operations | No violation |
-| After the last change to the servers, with the backpressure of the recovery log | Four of 180 s on the same layouts. They checked 99,296 operations | No violation |
+| With the backpressure of the recovery log | Four of 180 s on the same layouts. They checked 99,296 operations | No violation |
+| After the last change to the servers | Two of 100 s, with SSDs and with two zones. They checked 40,749 operations | No violation |
 
 One process sends only 150 to 300 requests a second. The check has no wrong clocks, held requests, lifecycle rules, tags, ACLs, lossy restores or upgrades, and it searches for no single order of all keys.
 Directed tests, not this check, found the [bugs](bugs/README.md) of this release.
