@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/consensus/replica"
+	"photostore/test/knownbug"
 )
 
 // truncatedStorage is the log of a member that has just installed a snapshot.
@@ -62,6 +64,18 @@ func TestLeaderWithoutASuccessorSkipsTheEntriesThatItLacks(t *testing.T) {
 	w, g, _ := startLeaderWithoutEntries(t)
 	w.run(SuccessorTimeout, g)
 	w.requireCommit(g, "second")
+}
+
+func TestKnownBugLeaderWithoutASuccessorLeavesAGap(t *testing.T) {
+	w, g, _ := startLeaderWithoutEntries(t)
+	unstoredIndex := g.members[1].core.config.Storage.(truncatedStorage).snapshotIndex
+	w.run(SuccessorTimeout, g)
+	w.requireCommit(g, "second")
+	var violation error
+	if !w.hasFrameWithIndex(unstoredIndex) {
+		violation = fmt.Errorf("no frame has entry %d", unstoredIndex)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestLeaderResignsOnceForEachOtherVoter(t *testing.T) {
