@@ -22,6 +22,10 @@ type undoCommand struct {
 	AssumeNoLostChanges bool `help:"Accept a time whose changes a restore has lost. The undo then returns to the state of the backup."`
 }
 
+// skippedKeysHint follows the summary of an undo that has skipped keys.
+const skippedKeysHint = "For a day, every undo to this time skips those keys. If their changes were part of the mistake, " +
+	"give a time that differs by a millisecond."
+
 func (c *undoCommand) Run(ctx context.Context) error {
 	client, err := c.connect()
 	if err != nil {
@@ -65,6 +69,9 @@ func (c *undoCommand) Run(ctx context.Context) error {
 	default:
 		fmt.Printf("%s %s: %s.\n", selectText(report.IsComplete(), "Returned to", "Returned only in part to"),
 			formatTime(c.To.Time), formatUndoCounts(report))
+		if report.ActionCounts[undo.ActionSkip] > 0 {
+			fmt.Println(skippedKeysHint)
+		}
 		if !report.ReversalTime.IsZero() {
 			fmt.Printf("The undo has destroyed no version. An undo with --to %s reverses it.\n",
 				report.ReversalTime.Format(time.RFC3339Nano))

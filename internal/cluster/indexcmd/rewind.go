@@ -1,7 +1,7 @@
 package indexcmd
 
-// BeginRewind starts a run of `restore --until` or `--revert`, or resumes the unfinished one with the same fields. From
-// then on, the index records which of the selected keys anybody else changes. It needs model.Format6.
+// BeginRewind starts a run of `undo`, `restore --until` or `--revert`, or resumes the unfinished one with the same
+// fields. From then on, the index records which of the selected keys anybody else changes. It needs model.Format6.
 type BeginRewind struct {
 	// Target is the time whose state returns, in milliseconds since the Unix epoch. All runs to one target share their
 	// records, so a repetition also spares the keys that an earlier run has skipped.

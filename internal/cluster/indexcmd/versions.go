@@ -22,6 +22,7 @@ type LinkVersion struct {
 	UndoTarget int64 `cbor:"20,keyasint,omitempty"`
 	// IfUnchangedAfter, unless zero, fails the command with model.CodePreconditionFailed if Target's newest version
 	// became the newest, or got other tags or another ACL, after that log index. It is ignored before model.Format4.
+	// Only the logs of releases before 0.6.0 have it.
 	IfUnchangedAfter model.LogIndex `cbor:"21,keyasint,omitempty"`
 }
 

@@ -65,14 +65,11 @@ func (b *bucketRewinder) executePlans(ctx context.Context, plans []*keyPlan) err
 
 // skipChangedKeys replaces the plans that the index would refuse. It also decides a dry run.
 func (b *bucketRewinder) skipChangedKeys(ctx context.Context, plans []*keyPlan) error {
-	if len(plans) == 0 {
-		return nil
-	}
 	var keys []string
 	for _, plan := range plans {
 		keys = append(keys, plan.key)
 	}
-	changes, err := b.findChangedKeys(ctx, b.bucket.Name, keys...)
+	changes, err := b.guard.FindChangedKeys(ctx, b.bucket.Name, keys...)
 	for index, isChanged := range changes {
 		if isChanged {
 			plans[index] = b.planKey(plans[index].formerHistory, plans[index].liveHistory, true)
@@ -234,7 +231,7 @@ func (k keyRewinder) reportOutcome(action Action, version *indexquery.ListedObje
 // commit changes the key, unless a client has done so during the run.
 func (k keyRewinder) commit(ctx context.Context, command indexcmd.Command) (err error) {
 	if !k.IsDryRun {
-		command.IgnoresQuota, command.Rewind = true, k.id
+		command.IgnoresQuota, command.Rewind = true, k.guard.ID
 		_, err = k.cluster.Commit(ctx, command)
 	}
 	return err
@@ -287,7 +284,7 @@ func (k keyRewinder) changeCurrentObject(ctx context.Context) error {
 	}
 	return k.cluster.CopyObject(ctx, Copy{
 		Source: found.object, Bucket: k.bucket, Attributes: k.attributes, Lock: k.copyLocks[getContentID(k.former)],
-		Condition: condition, Rewind: k.id,
+		Condition: condition, Rewind: k.guard.ID,
 	})
 }
 

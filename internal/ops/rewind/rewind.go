@@ -3,8 +3,6 @@
 // It compares the two indexes key by key, and so needs no log and can be repeated after an interruption. The live index
 // never goes back: access keys, settings, the placement map and the mirrors are untouched. Nothing is destroyed either.
 // A version that a change would replace is first linked into the bucket's export bucket.
-//
-// The index records which keys anybody else changes from the start of a run, and refuses the run's commits for those.
 package rewind
 
 import (
@@ -18,13 +16,11 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/ops/indexread"
+	"photostore/internal/ops/rewindguard"
 )
 
 // plansPerPage bounds the keys whose bytes are looked up together.
 const plansPerPage = 500
-
-// finishTimeout bounds the last commit of a run, which is also sent after an interruption.
-const finishTimeout = 10 * time.Second
 
 // Action is what a run does with a key or a version.
 type Action string
@@ -69,8 +65,7 @@ type Event struct {
 
 // Cluster is the running cluster.
 type Cluster interface {
-	indexread.Index
-	Commit(ctx context.Context, command indexcmd.Command) (indexcmd.CommandResult, error)
+	rewindguard.Index
 	// FindMissingBlobs returns the blobs that no data node has shown. nodeErr, unless nil, names the nodes that did
 	// not answer.
 	FindMissingBlobs(ctx context.Context, blobs []model.BlobRef) (missing map[model.BlobID]struct{}, nodeErr, err error)
@@ -125,9 +120,9 @@ type Report struct {
 type rewinder struct {
 	Options
 	cluster Cluster
-	// formerIndex is nil until it has been built, and id is zero in a dry run.
+	guard   *rewindguard.Guard
+	// formerIndex is nil until it has been built.
 	formerIndex indexread.Index
-	id          indexcmd.RewindID
 	// recreatedIDs has the new ID of each bucket that the run has created, by its former one.
 	recreatedIDs map[model.BucketID]model.BucketID
 	// replacements and replacementsErr are nil until a version lacks its former blobs.
@@ -141,12 +136,17 @@ type rewinder struct {
 	report *Report
 }
 
-// Run returns a report even with an error, once it may have changed something. A run that leaves work for a repetition
-// stays unfinished in the index, so that the repetition also spares what clients change in between.
+// Run returns a report even with an error, once it may have changed something.
 func Run(ctx context.Context, cluster Cluster, options Options) (*Report, error) {
 	r := &rewinder{Options: options, cluster: cluster, recreatedIDs: map[model.BucketID]model.BucketID{}}
-	isResumed, err := r.beginRun(ctx)
+	clock, _, err := indexread.RunQuery(ctx, cluster, indexquery.Query{Clock: true})
 	if err != nil {
+		return nil, err
+	}
+	r.start.clock = clock.RetentionClock
+	// The guard precedes the construction of the former index, which can take hours.
+	request := indexcmd.BeginRewind{Target: r.Target.UnixMilli(), Bucket: r.Bucket, Prefix: r.Prefix}
+	if r.guard, err = rewindguard.Begin(ctx, cluster, request, r.IsDryRun); err != nil {
 		return nil, err
 	}
 	if err = r.checkTargetSecond(ctx); err == nil {
@@ -157,39 +157,7 @@ func Run(ctx context.Context, cluster Cluster, options Options) (*Report, error)
 	}
 	err = errors.Join(err, r.replacements.close())
 	isComplete := err == nil && r.report.ActionCounts[ActionFailed] == 0
-	if !r.IsDryRun && (isComplete || (r.report == nil && !isResumed)) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishTimeout)
-		defer cancel()
-		_, finishErr := cluster.Commit(ctx, indexcmd.Command{FinishRewind: &r.id})
-		err = errors.Join(err, finishErr)
-	}
-	return r.report, err
-}
-
-// beginRun precedes the construction of the former index, which can take hours.
-func (r *rewinder) beginRun(ctx context.Context) (isResumed bool, _ error) {
-	_, state, err := indexread.RunQuery(ctx, r.cluster, indexquery.Query{LastID: true})
-	if err != nil {
-		return false, err
-	} else if state.Format < model.Format6 {
-		return false, fmt.Errorf("the cluster has format %d, expected %d; finish the upgrade, use the program of "+
-			"release 0.5.0 while no client writes, or restore the backup with --accept-loss on empty metadata nodes",
-			state.Format, model.Format6)
-	}
-	clock, _, err := indexread.RunQuery(ctx, r.cluster, indexquery.Query{Clock: true})
-	if err != nil {
-		return false, err
-	}
-	if r.start.clock = clock.RetentionClock; r.IsDryRun {
-		return false, nil
-	}
-	begin := &indexcmd.BeginRewind{Target: r.Target.UnixMilli(), Bucket: r.Bucket, Prefix: r.Prefix}
-	result, err := r.cluster.Commit(ctx, indexcmd.Command{BeginRewind: begin})
-	if err != nil {
-		return false, err
-	}
-	r.id = result.Rewind.ID
-	return result.Rewind.IsResumed, nil
+	return r.report, errors.Join(err, r.guard.End(ctx, r.report != nil, isComplete))
 }
 
 func (r *rewinder) rewindBuckets(ctx context.Context) error {
@@ -233,13 +201,6 @@ func (r *rewinder) checkCluster(ctx context.Context) error {
 			state.Cluster)
 	}
 	return err
-}
-
-// findChangedKeys reports for each key whether the index would refuse a commit. See indexquery.RewindChangesQuery.
-func (r *rewinder) findChangedKeys(ctx context.Context, bucket string, keys ...string) ([]bool, error) {
-	query := &indexquery.RewindChangesQuery{Target: r.Target.UnixMilli(), Bucket: bucket, Keys: keys}
-	result, _, err := indexread.RunQuery(ctx, r.cluster, indexquery.Query{RewindChanges: query})
-	return result.RewindChanges, err
 }
 
 // rewindBucket takes nil for the index that lacks the bucket.
@@ -290,11 +251,11 @@ func (r *rewinder) recreateBucket(ctx context.Context, former *model.Bucket) (*m
 	var err error
 	if r.IsDryRun {
 		var isChanged []bool
-		if isChanged, err = r.findChangedKeys(ctx, created.Name, ""); err == nil && isChanged[0] {
+		if isChanged, err = r.guard.FindChangedKeys(ctx, created.Name, ""); err == nil && isChanged[0] {
 			err = errBucketDeleted
 		}
 	} else {
-		_, err = r.cluster.Commit(ctx, indexcmd.Command{CreateBucket: &created, Rewind: r.id})
+		_, err = r.cluster.Commit(ctx, indexcmd.Command{CreateBucket: &created, Rewind: r.guard.ID})
 	}
 	if err != nil {
 		return nil, err

@@ -21,7 +21,7 @@ const (
 	ActionRevert Action = "revert"
 	// ActionHide puts a delete marker on a key that did not exist at the time.
 	ActionHide Action = "hide"
-	// ActionSkip leaves a key alone, because a client has changed it since the undo began.
+	// ActionSkip leaves a key alone, because a client has changed it during this or an earlier run to the same time.
 	ActionSkip Action = "skip"
 	// ActionLost leaves a key alone, because the version to bring back has been destroyed.
 	ActionLost Action = "lost"

@@ -1,8 +1,8 @@
 // Package undo returns the keys of a versioned bucket to their state at an earlier time.
 //
 // It only adds versions: a delete marker, or a version that shares the blobs of an earlier one. So it
-// moves no bytes and destroys nothing, and another undo can reverse it. Each change is conditional on
-// the key's newest version, so it never overrides a write that a client made after the undo began.
+// moves no bytes and destroys nothing, and another undo can reverse it. A rewindguard.Guard keeps it from
+// overriding a write that a client made after the undo began.
 //
 // The time selects a prefix of the log. The remaining versions of a key and the records of the destroyed ones show its
 // state at the end of that prefix (plan.go). Whatever the undo cannot bring back makes its Report incomplete.
@@ -22,6 +22,7 @@ import (
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 	"photostore/internal/ops/indexread"
+	"photostore/internal/ops/rewindguard"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 
 // Index is the metadata group. *metaclient.Client implements it.
 type Index interface {
-	indexread.Index
+	rewindguard.Index
 	CommitAll(ctx context.Context, commands []indexcmd.Command) ([]indexcmd.CommandResult, error)
 }
 
@@ -86,12 +87,10 @@ type undoer struct {
 	index        Index
 	bucket       *model.Bucket
 	destructions *destructionReader
-	// lastVersion is the newest version that can have existed when the run began.
-	lastVersion model.VersionID
-	// startIndex precedes every change that a client made after the run began, and startTime is its cluster time.
-	startIndex model.LogIndex
-	startTime  int64
-	report     Report
+	guard        *rewindguard.Guard
+	// startTime is the cluster time at which the run began.
+	startTime int64
+	report    Report
 }
 
 // Run can be interrupted and repeated. It commits one page of keys at a time, which leaves most of the
@@ -110,9 +109,13 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 	if err := u.selectPrefix(ctx); err != nil {
 		return nil, err
 	}
+	request := indexcmd.BeginRewind{Target: u.prefix.Time, Bucket: bucket.Name, Prefix: options.Prefix}
+	if u.guard, err = rewindguard.Begin(ctx, index, request, options.IsDryRun); err != nil {
+		return nil, err
+	}
 	if options.RefusesListedTime {
 		if err := indexread.CheckListedTime(ctx, index, bucket.ID, options.Prefix, options.Time); err != nil {
-			return nil, err
+			return nil, errors.Join(err, u.guard.End(ctx, false, false))
 		}
 	}
 	u.destructions = newDestructionReader(index, bucket, options.Prefix, u.prefix)
@@ -123,20 +126,19 @@ func Run(ctx context.Context, index Index, options Options) (*Report, error) {
 		u.reportVanishedKeys()
 		u.report.HasUnnamedLosses, err = u.destructions.hasUnnamedLoss(ctx, bucket)
 	}
-	return &u.report, err
+	return &u.report, errors.Join(err, u.guard.End(ctx, true, err == nil))
 }
 
 // selectPrefix fails if the index does not have the history of u.Time.
 func (u *undoer) selectPrefix(ctx context.Context) error {
-	results, state, err := u.index.QueryAll(ctx, []indexquery.Query{{LastID: true}, {Clock: true}})
+	result, state, err := indexread.RunQuery(ctx, u.index, indexquery.Query{Clock: true})
 	if err != nil {
 		return err
+	} else if err := rewindguard.CheckFormat(state.Format); err != nil {
+		return err
 	}
-	if state.Format < model.Format5 {
-		return errors.New("an undo needs format 5; finish the upgrade, or use the program of release 0.4.0")
-	}
-	clock := results[1].Clock
-	u.lastVersion, u.startIndex, u.startTime = model.VersionID(results[0].LastID), state.Index, clock.Time
+	clock := result.Clock
+	u.startTime = clock.Time
 	u.planner = planner{prefix: clock.SelectPrefix(u.Time.UnixMilli()), undoesOnlyDeletes: u.UndoesOnlyDeletes}
 	if !hasBucket(u.prefix, u.bucket) && !u.UndoesOnlyDeletes {
 		return fmt.Errorf("bucket %q was created at %s, after the given time", u.Bucket, formatTime(u.bucket.CreatedAt))
@@ -158,9 +160,6 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 	for _, history := range keys {
 		key := history[0].Key
 		plan := u.planKey(key, history, u.destructions.takeVersions(key), u.destructions.isComplete)
-		if plan.isCommitted() && plan.newest.Version > u.lastVersion {
-			plan.action = ActionSkip
-		}
 		plans = append(plans, plan)
 		needsManifest := plan.action == "" && (!u.UndoesOnlyDeletes || !u.destructions.isComplete)
 		if plan.source != 0 && (plan.isCommitted() || needsManifest) {
@@ -180,10 +179,11 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 	if err == nil && !u.destructions.isComplete {
 		err = u.checkHiddenKeys(ctx, plans)
 	}
-	if err == nil && !u.IsDryRun {
-		err = u.commitPlans(ctx, slices.DeleteFunc(slices.Clone(plans), func(plan *keyPlan) bool {
-			return !plan.isCommitted()
-		}))
+	changes := slices.DeleteFunc(slices.Clone(plans), func(plan *keyPlan) bool { return !plan.isCommitted() })
+	if err == nil && u.IsDryRun {
+		err = u.skipChangedKeys(ctx, changes)
+	} else if err == nil {
+		err = u.commitPlans(ctx, changes)
 	}
 	if err == nil {
 		u.reportPlans(plans)
@@ -264,6 +264,21 @@ func (u *undoer) recordAddedVersion(modifiedAt int64) {
 	}
 }
 
+// skipChangedKeys sets the action of each plan that the index would refuse to ActionSkip.
+func (u *undoer) skipChangedKeys(ctx context.Context, plans []*keyPlan) error {
+	var keys []string
+	for _, plan := range plans {
+		keys = append(keys, plan.key)
+	}
+	changes, err := u.guard.FindChangedKeys(ctx, u.bucket.Name, keys...)
+	for index, isChanged := range changes {
+		if isChanged {
+			plans[index].action = ActionSkip
+		}
+	}
+	return err
+}
+
 // commitPlans sets the action of each plan that a client has overtaken to ActionSkip.
 func (u *undoer) commitPlans(ctx context.Context, plans []*keyPlan) error {
 	if len(plans) == 0 {
@@ -271,11 +286,11 @@ func (u *undoer) commitPlans(ctx context.Context, plans []*keyPlan) error {
 	}
 	commands := make([]indexcmd.Command, len(plans))
 	for index, plan := range plans {
-		commands[index].IgnoresQuota = true
+		commands[index].IgnoresQuota, commands[index].Rewind = true, u.guard.ID
 		commands[index].LinkVersion = &indexcmd.LinkVersion{
 			Target:       indexcmd.ObjectKey{Bucket: u.bucket.ID, Key: plan.key},
 			SourceBucket: u.bucket.ID, SourceVersion: plan.source, Attributes: plan.attributes,
-			IfNewest: plan.newest.Version, IfUnchangedAfter: u.startIndex, UndoTarget: u.prefix.Time,
+			IfNewest: plan.newest.Version, UndoTarget: u.prefix.Time,
 		}
 	}
 	// The commands are conditional, so repeating one that was applied only gets it refused.

@@ -78,6 +78,20 @@ func (x *testIndex) commit(command indexcmd.Command) indexcmd.CommandResult {
 	return results[0]
 }
 
+func (x *testIndex) Commit(ctx context.Context, command indexcmd.Command) (indexcmd.CommandResult, error) {
+	results, _ := x.CommitAll(ctx, []indexcmd.Command{command})
+	if results[0].Error != nil {
+		return results[0], results[0].Error
+	}
+	return results[0], nil
+}
+
+func (x *testIndex) upgradeFormat() {
+	for format := x.index.GetState().Format + 1; format <= model.NewestFormat; format++ {
+		x.commit(indexcmd.Command{UpgradeFormat: format})
+	}
+}
+
 func (x *testIndex) getTarget(key string) indexcmd.ObjectKey {
 	return indexcmd.ObjectKey{Bucket: x.bucket.ID, Key: key}
 }
@@ -277,7 +291,7 @@ func TestUndoReportsLossesThatWereNeverRecorded(t *testing.T) {
 		x.deleteObject("photo", version)
 		deletedAt := x.now
 		x.readMemberClocks()
-		x.commit(indexcmd.Command{UpgradeFormat: model.Format5})
+		x.upgradeFormat()
 		requireUnnamedLosses(x, target, true)
 		requireUnnamedLosses(x, deletedAt, false)
 	})
@@ -320,13 +334,14 @@ func TestUndoOrdersTheVersionsAroundAClockResetByTheLog(t *testing.T) {
 		x.changeTags("kept")
 		if format == model.Format5 {
 			x.setClockBack(time.Hour)
+			x.upgradeFormat()
 			options := Options{Bucket: "photos", Time: x.now.Add(-time.Minute), UndoesOnlyDeletes: true}
 			_, err := Run(t.Context(), x, options)
 			require.ErrorContains(t, err, "--ignore-clock")
 		} else {
 			x.now = x.now.Add(-time.Hour)
 			x.readMemberClocks()
-			x.commit(indexcmd.Command{UpgradeFormat: model.Format5})
+			x.upgradeFormat()
 		}
 		target := x.now
 		x.putObject("overwritten")
@@ -361,7 +376,7 @@ func TestKeyIsUnknownBetweenInvertedDatesOfFormat4(t *testing.T) {
 	}
 	x.now = x.now.Add(time.Hour)
 	x.readMemberClocks()
-	x.commit(indexcmd.Command{UpgradeFormat: model.Format5})
+	x.upgradeFormat()
 	actions, _ := x.runUndo(Options{Time: target})
 	require.Equal(t, map[string]Action{"photo": ActionUnknown}, actions)
 }
