@@ -86,7 +86,7 @@ type Directory struct {
 // CheckNoForeignFiles returns an error if the node runs without Options.Path because that holds the files of another
 // disk, usually the one that this disk has replaced. No node erases those.
 func (d *Directory) CheckNoForeignFiles() error {
-	if d.Path == "" && errors.Is(d.Deviation, errForeign) {
+	if errors.Is(d.Deviation, errForeign) {
 		return fmt.Errorf("the uploads of another disk may remain: %w", d.Deviation)
 	}
 	return nil
