@@ -82,6 +82,9 @@ func (c *restoreCommand) previewRestore(ctx context.Context, recoveryKey *archiv
 			printProgress("replayed %d of %d log entries", replayedCount, totalCount)
 		},
 	}
+	if err := source.CheckListedTime(ctx, nil); err != nil {
+		return err
+	}
 	var report lossReport
 	err = source.UseIndex(ctx, index.Config{}, func(rebuilt *index.Index) (err error) {
 		local := localIndex{rebuilt, rebuilt.GetMap(), client.GetTransport()}

@@ -121,6 +121,9 @@ func (c *restoreCommand) applyFormerIndex(ctx context.Context, client *metaclien
 				return use(localIndex{index: former})
 			})
 		},
+		CheckListedTime: func(isSelected func(indexcmd.ObjectKey) bool) error {
+			return source.CheckListedTime(ctx, isSelected)
+		},
 		ScanLaterBatches: func(visit func(*indexcmd.Batch) bool) error { return source.ScanLaterBatches(ctx, visit) },
 		Bucket:           c.Only.bucket, Prefix: c.Only.prefix,
 		Target: target, IsDryRun: c.DryRun, Concurrency: rewindConcurrency,

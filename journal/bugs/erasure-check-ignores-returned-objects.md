@@ -20,4 +20,4 @@ The removal of such a version is recorded like that of a sealed tag, so its grac
 
 - With versioning, a returned tag relied on the record of its removal, which the return clears. Every version to which `restore --until` gives tags now records the target.
   The test is `TestVersionWithReturnedTagsRecordsTheRewindTarget`. `undo` does not take such a version for one that it has added (`TestVersionWithOnlyReturnedTagsIsNotFromAnUndo`).
-- A copy of a returned version onto its own key lost the target, and now inherits it. The test is `TestSelfCopyKeepsTheRewindTarget`. A copy to another key is a new object.
+- A copy of a returned version onto its own key lost the target, and now inherits it. The test is `TestSelfCopyKeepsTheRewindTarget`. So does [a copy to another key](erasure-check-ignores-moved-objects.md).

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"photostore/test/harness"
@@ -43,4 +46,47 @@ func TestObjectsThatWereBroughtBackAreHolders(t *testing.T) {
 	require.Contains(t, c.ListErasureHolders(deletedAt, "plain", "--no-backups", tooEarly), "restore:")
 	gone := "--versions-gone=" + markTime().Format(time.RFC3339Nano)
 	waitForHolders(t, c, deletedAt, nil, "plain", "--no-backups", gone)
+}
+
+func TestCopiesOfAnObjectThatWasBroughtBackAreHolders(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, PartitionCount: 16})
+	versioned, plain := c.CreateVersionedBucket("versioned"), c.CreateBucket("plain")
+	for _, key := range []string{"returned", "never-deleted"} {
+		versioned.PutRandomObject(key, 100)
+	}
+	beforeDelete := markTime()
+	require.NoError(t, versioned.DeleteObject(t.Context(), "returned"))
+	deletedAt := markTime()
+	c.Run("undo", "versioned", "--deletes-only", "--to", beforeDelete.Format(time.RFC3339Nano))
+
+	copyObject := func(source, key string, class types.StorageClass) {
+		_, err := plain.Client.CopyObject(t.Context(), &s3.CopyObjectInput{
+			Bucket: &plain.Name, Key: &key, CopySource: &source, StorageClass: class,
+		})
+		require.NoError(t, err)
+	}
+	copyObject("versioned/never-deleted", "unrelated", "")
+	copyObject("versioned/returned", "shared", "")
+	copyObject("plain/shared", "other-class", types.StorageClassStandardIa)
+	upload, err := plain.Client.CreateMultipartUpload(t.Context(),
+		&s3.CreateMultipartUploadInput{Bucket: &plain.Name, Key: new("multipart")})
+	require.NoError(t, err)
+	part, err := plain.Client.UploadPartCopy(t.Context(), &s3.UploadPartCopyInput{
+		Bucket: &plain.Name, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
+		CopySource: new("versioned/returned"),
+	})
+	require.NoError(t, err)
+	_, err = plain.Client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+		Bucket: &plain.Name, Key: upload.Key, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{
+			Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.CopyPartResult.ETag}},
+		},
+	})
+	require.NoError(t, err)
+
+	for _, key := range []string{"shared", "other-class", "multipart"} {
+		assert.Contains(t, c.ListErasureHolders(deletedAt, "plain/"+key), "restore:plain", key)
+	}
+	require.NotContains(t, c.ListErasureHolders(deletedAt, "plain/unrelated"), "restore:plain")
 }

@@ -24,7 +24,6 @@ var scenarios = []struct {
 	// runsAlone is set for a script that measures latency.
 	runsAlone bool
 }{
-	{name: "accept_loss_takes_ambiguous_second"},
 	{name: "bucket_change_blocks_reads"},
 	{name: "check_stop_ignores_maintenance"},
 	{name: "check_stop_ignores_members"},
@@ -40,7 +39,6 @@ var scenarios = []struct {
 	{name: "lost_ssds_lose_recent_changes"},
 	{name: "medium_error_in_tail_file"},
 	{name: "mirror_leaves_overwritten_copy_public"},
-	{name: "moved_returned_object_counts_as_erased"},
 	{name: "needed_copies_count_as_orphans"},
 	{name: "nginx_selects_isolated_gateway"},
 	{name: "nginx_waits_for_paused_gateway"},

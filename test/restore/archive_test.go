@@ -227,6 +227,30 @@ func TestRestoreUntilATimeBeforeAMistake(t *testing.T) {
 	c.bucket.RequireObjects(kept)
 }
 
+func TestLastResortRefusesTheListedTimeOfAnUpload(t *testing.T) {
+	t.Parallel()
+	c := startArchivedCluster(t, 1)
+	time.Sleep(time.Second) // The listed time then follows the first checkpoint.
+	content := c.bucket.PutRandomObject("photo", 100)
+	c.bucket.PutRandomObject("second", 100) // The first upload may have no milliseconds to omit.
+	listing, err := c.bucket.Client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &c.bucket.Name})
+	require.NoError(t, err)
+	listedAt := listing.Contents[0].LastModified.Truncate(time.Second)
+	time.Sleep(time.Second)
+	c.bucket.PutRandomObject("later", 100)
+	c.WaitUntilArchived(c.directory)
+	c.stopFollower()
+	c.WipeMetadata()
+
+	for _, mode := range []string{"--dry-run", "--open"} {
+		require.Contains(t, c.TryRun("restore", "--accept-loss", c.directory, "--recovery-key", c.recoveryKey, mode,
+			"--until", listedAt.Format(time.RFC3339)).Stderr, "is ambiguous", mode)
+	}
+	c.restoreArchive("--open", "--until", listedAt.Add(999*time.Millisecond).Format(time.RFC3339Nano))
+	c.WaitForReadiness("gateway-1")
+	c.bucket.RequireObject("photo", content)
+}
+
 func (c *archivedCluster) stopFollower() {
 	require.NoError(c.t, c.follower.Process.Signal(syscall.SIGTERM))
 	require.NoError(c.t, c.follower.Wait())

@@ -90,6 +90,7 @@ type VersionOrigin struct {
 	// Predecessor is the object that was current until then, or zero if the key had none.
 	Predecessor VersionID
 	// UndoTarget is the time to which an undo returned the key, in milliseconds since the Unix epoch, or zero.
+	// From Format6, a copy inherits it, because it has the content that was brought back.
 	UndoTarget int64
 	// TimeOffset is Object.ModifiedAt minus the time of the write, in milliseconds. It is positive if the previous
 	// version came from a faster clock, and is set even if IsKnown is not.
@@ -217,4 +218,6 @@ type Part struct {
 	Checksum   Checksum  `cbor:"6,keyasint,omitzero"`
 	Blobs      []BlobRef `cbor:"7,keyasint,omitempty"`
 	Seals      Seals     `cbor:"8,keyasint,omitempty"`
+	// UndoTarget is VersionOrigin.UndoTarget of the version from which the part was copied. It needs Format6.
+	UndoTarget int64 `cbor:"1460,keyasint,omitempty"`
 }

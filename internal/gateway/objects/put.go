@@ -50,6 +50,8 @@ type PutRequest struct {
 	Original *model.Object
 	// FirstVersion, unless zero, marks the version as a copy of the upload with that ID.
 	FirstVersion model.VersionID
+	// UndoTarget is model.VersionOrigin.UndoTarget of the source of a copy.
+	UndoTarget int64
 	// EventType is that of indexcmd.PutObject.
 	EventType model.EventType
 }
@@ -57,7 +59,7 @@ type PutRequest struct {
 // buildCommand adds all that the request determines to summary, which describes the content.
 func (r *PutRequest) buildCommand(summary model.Object) indexcmd.Command {
 	summary.Key, summary.StorageClass, summary.FirstVersion = r.Key, r.StorageClass, r.FirstVersion
-	summary.Lock = r.Lock
+	summary.Lock, summary.Origin = r.Lock, model.VersionOrigin{IsKnown: r.UndoTarget != 0, UndoTarget: r.UndoTarget}
 	return indexcmd.Command{IgnoresQuota: r.IgnoresQuota, Rewind: r.Rewind, PutObject: &indexcmd.PutObject{
 		Bucket: r.Bucket.ID, Object: summary, Condition: r.Condition, Source: r.Source, EventType: r.EventType,
 	}}
@@ -71,6 +73,8 @@ type PartRequest struct {
 	Upload    model.UploadID
 	Number    int
 	Payload   Payload
+	// UndoTarget is that of model.Part.
+	UndoTarget int64
 }
 
 // Put stores and commits a version (promise P1), and returns its manifest. After any error other
@@ -124,7 +128,7 @@ func (s *Store) PutPart(ctx context.Context, request PartRequest) (*model.Part, 
 		func(hashes PayloadHashes, blobs []model.BlobRef, placement *indexcmd.PlacementProof) indexcmd.Command {
 			part = model.Part{
 				Number: request.Number, Size: hashes.Size, MD5: hashes.MD5, Checksum: hashes.Checksum,
-				Blobs: blobs, Seals: upload.sealer.seals,
+				Blobs: blobs, Seals: upload.sealer.seals, UndoTarget: request.UndoTarget,
 			}
 			command := &indexcmd.PutPart{Upload: upload.getUploadRef(), Part: part, Placement: placement}
 			if isPartSent = true; isStagedApart {

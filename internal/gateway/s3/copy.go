@@ -155,7 +155,7 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 	if err != nil {
 		return err
 	}
-	put.Requester = r.requester
+	put.Requester, put.UndoTarget = r.requester, h.getUndoTarget(source)
 	isSelfCopy := r.isSelfCopy()
 	if isSelfCopy {
 		hasChange := replacesHeaders || replacesTags || algorithm != model.ChecksumNone || r.asksForEncryption() ||
@@ -191,6 +191,14 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 	document := buildCopyResult("CopyObjectResult", object.MD5, object.PartCount, object.ModifiedAt, object.Checksum)
 	addChecksumType(document, object.Checksum)
 	return r.writeDocument(document)
+}
+
+// getUndoTarget returns the model.VersionOrigin.UndoTarget that a copy of source inherits.
+func (h *Handler) getUndoTarget(source copySource) int64 {
+	if h.index.GetState().Format < model.Format6 {
+		return 0
+	}
+	return source.object.Origin.UndoTarget
 }
 
 // prepareSelfCopy authorizes a copy within one key as a change to an existing object, and makes it atomic.
@@ -318,7 +326,7 @@ func (h *Handler) copyPart(r *request, part objects.PartRequest, algorithm model
 		return err
 	}
 	defer reader.Close()
-	part.Requester = r.requester
+	part.Requester, part.UndoTarget = r.requester, h.getUndoTarget(source)
 	part.Payload = objects.Payload{Reader: reader, Size: selected.length, ChecksumAlgorithm: algorithm}
 	stored, err := h.objects.PutPart(r.Context(), part)
 	if err != nil {

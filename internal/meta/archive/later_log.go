@@ -1,12 +1,40 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 )
+
+// CheckListedTime fails if s.Until may be the listed time of a version that was written after it, under a key that
+// isSelected accepts. A nil isSelected accepts every key. It reads the log, because that version may have been
+// destroyed since.
+func (s Source) CheckListedTime(ctx context.Context, isSelected func(indexcmd.ObjectKey) bool) error {
+	if !model.IsWholeSecond(s.Until) {
+		return nil
+	}
+	var ambiguity error
+	err := s.ScanLaterBatches(ctx, func(batch *indexcmd.Batch) bool {
+		if !batch.Stamp.HasTime() {
+			return true
+		} else if batch.Stamp.Time >= s.Until.Add(time.Second).UnixMilli() {
+			return false
+		}
+		for _, command := range batch.Commands {
+			target, _ := command.GetObjectKey()
+			isUpload := command.PutObject != nil || command.CompleteUpload != nil
+			if isUpload && (isSelected == nil || isSelected(target)) {
+				ambiguity = model.NewAmbiguousTimeError(s.Until, target.Key)
+			}
+		}
+		return ambiguity == nil
+	})
+	return cmp.Or(err, ambiguity)
+}
 
 // ScanLaterBatches passes the archived batches after s.Until to visit, in order, until that returns false. The index
 // may have refused their commands. A state without Until has none.

@@ -131,6 +131,9 @@ func (r *restorer) stageState(
 			return position, response, err
 		}
 	}
+	if err := source.Backup.CheckListedTime(ctx, nil); err != nil {
+		return position, response, err
+	}
 	config := index.Config{Directory: scratchDirectory, CacheBytes: r.cacheBytes, Logger: r.logger}
 	err = source.UseIndex(ctx, config, func(rebuilt restore.Result) (err error) {
 		if request.NeedsExactIndex && rebuilt.DoubtfulNodes != nil {

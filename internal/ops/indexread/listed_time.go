@@ -2,31 +2,14 @@ package indexread
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"photostore/internal/cluster/model"
 )
 
-// S3 shows the date of a version without its milliseconds, so that date precedes the write. An operator who gives it
-// may mean the state with that version, or the state before it.
-
-// IsWholeSecond reports whether target may be such a date.
-func IsWholeSecond(target time.Time) bool { return target.Nanosecond() == 0 }
-
-// NewAmbiguousTimeError describes a target in whose second key was written.
-func NewAmbiguousTimeError(target time.Time, key string) error {
-	formatOffset := func(offset time.Duration) string {
-		return target.Add(offset - time.Millisecond).UTC().Format(time.RFC3339Nano)
-	}
-	return fmt.Errorf("the time %s is ambiguous, because %q was written during that second, and listings show it "+
-		"with that time; give %s to keep the changes of that second, or %s to take them back",
-		target.UTC().Format(time.RFC3339), key, formatOffset(time.Second), formatOffset(0))
-}
-
 // CheckListedTime fails if a listing shows target for an object under prefix that was written after it.
 func CheckListedTime(ctx context.Context, index Index, bucket model.BucketID, prefix string, target time.Time) error {
-	if !IsWholeSecond(target) {
+	if !model.IsWholeSecond(target) {
 		return nil
 	}
 	return WalkKeys(ctx, index, bucket, prefix, func(keys []KeyHistory) error {
@@ -34,7 +17,7 @@ func CheckListedTime(ctx context.Context, index Index, bucket model.BucketID, pr
 			for _, version := range history {
 				if date := time.UnixMilli(version.ModifiedAt); !version.IsDeleteMarker && date.After(target) &&
 					date.Unix() == target.Unix() {
-					return NewAmbiguousTimeError(target, version.Key)
+					return model.NewAmbiguousTimeError(target, version.Key)
 				}
 			}
 		}

@@ -3,7 +3,6 @@ package rewind
 import (
 	"context"
 	"strings"
-	"time"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/indexquery"
@@ -12,9 +11,8 @@ import (
 )
 
 // checkTargetSecond fails if Target may be the listed time of a selected version that was written after it.
-// It reads the log, because that version may have been destroyed since.
 func (r *rewinder) checkTargetSecond(ctx context.Context) error {
-	if !indexread.IsWholeSecond(r.Target) {
+	if !model.IsWholeSecond(r.Target) {
 		return nil
 	}
 	listing, _, err := indexread.RunQuery(ctx, r.cluster, indexquery.Query{ListBuckets: true})
@@ -26,24 +24,7 @@ func (r *rewinder) checkTargetSecond(ctx context.Context) error {
 	for _, bucket := range listing.Buckets {
 		isExcluded[bucket.ID] = r.Bucket != "" && bucket.Name != r.Bucket
 	}
-	var ambiguity error
-	err = r.ScanLaterBatches(func(batch *indexcmd.Batch) bool {
-		if !batch.Stamp.HasTime() {
-			return true
-		} else if batch.Stamp.Time >= r.Target.Add(time.Second).UnixMilli() {
-			return false
-		}
-		for _, command := range batch.Commands {
-			target, _ := command.GetObjectKey()
-			isUpload := command.PutObject != nil || command.CompleteUpload != nil
-			if isUpload && !isExcluded[target.Bucket] && strings.HasPrefix(target.Key, r.Prefix) {
-				ambiguity = indexread.NewAmbiguousTimeError(r.Target, target.Key)
-			}
-		}
-		return ambiguity == nil
+	return r.CheckListedTime(func(target indexcmd.ObjectKey) bool {
+		return !isExcluded[target.Bucket] && strings.HasPrefix(target.Key, r.Prefix)
 	})
-	if err != nil {
-		return err
-	}
-	return ambiguity
 }

@@ -93,7 +93,8 @@ type Options struct {
 	UseFormer func(use func(former indexread.Index) error) error
 	// Target is the time of that state.
 	Target time.Time
-	// ScanLaterBatches is archive.Source.ScanLaterBatches.
+	// ScanLaterBatches and CheckListedTime are those of archive.Source.
+	CheckListedTime  func(isSelected func(indexcmd.ObjectKey) bool) error
 	ScanLaterBatches func(visit func(*indexcmd.Batch) (continues bool)) error
 	// Bucket, unless empty, and Prefix select the keys.
 	Bucket, Prefix string

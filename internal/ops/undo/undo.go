@@ -165,9 +165,6 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 		if plan.source != 0 && (plan.isCommitted() || needsManifest) {
 			withSource = append(withSource, plan)
 		}
-		if u.hasAddedVersion(plan.newest.Origin, plan.newest.ModifiedAt) {
-			u.recordAddedVersion(plan.newest.ModifiedAt)
-		}
 	}
 	err := u.visitPlans(ctx, withSource, func(plan *keyPlan, isApplied bool) {
 		if isApplied {
@@ -178,6 +175,12 @@ func (u *undoer) undoKeys(ctx context.Context, keys []indexread.KeyHistory) erro
 	})
 	if err == nil && !u.destructions.isComplete {
 		err = u.checkHiddenKeys(ctx, plans)
+	}
+	for _, plan := range plans {
+		// A key that needs a change may have a client's copy of an added version, which has the same UndoTarget.
+		if !plan.isCommitted() && u.hasAddedVersion(plan.newest.Origin, plan.newest.ModifiedAt) {
+			u.recordAddedVersion(plan.newest.ModifiedAt)
+		}
 	}
 	changes := slices.DeleteFunc(slices.Clone(plans), func(plan *keyPlan) bool { return !plan.isCommitted() })
 	if err == nil && u.IsDryRun {
@@ -256,7 +259,7 @@ func (u *undoer) hasAddedVersion(origin model.VersionOrigin, modifiedAt int64) b
 // recordAddedVersion takes a time in milliseconds since the Unix epoch.
 func (u *undoer) recordAddedVersion(modifiedAt int64) {
 	before := time.UnixMilli(modifiedAt - 1).UTC()
-	if indexread.IsWholeSecond(before) {
+	if model.IsWholeSecond(before) {
 		before = before.Add(time.Microsecond) // It selects the same millisecond, and is no listed time.
 	}
 	if u.report.ReversalTime.IsZero() || before.Before(u.report.ReversalTime) {
@@ -344,12 +347,16 @@ func (u *undoer) visitPlans(ctx context.Context, plans []*keyPlan, visit func(_ 
 	for index, plan := range plans {
 		newest, source := versions[2*index], versions[2*index+1]
 		exists := newest != nil && !newest.IsDeleteMarker
-		if newest != nil && u.hasAddedVersion(newest.Origin, newest.ModifiedAt) {
-			u.recordAddedVersion(newest.ModifiedAt) // The answer to its commit may have been lost.
+		reportState := func(isApplied bool) {
+			// The answer to its commit may have been lost.
+			if isApplied && newest != nil && u.hasAddedVersion(newest.Origin, newest.ModifiedAt) {
+				u.recordAddedVersion(newest.ModifiedAt)
+			}
+			visit(plan, isApplied)
 		}
 		switch {
 		case plan.source == 0:
-			visit(plan, !exists)
+			reportState(!exists)
 			continue
 		case source == nil:
 			plan.action = ActionLost
@@ -365,7 +372,7 @@ func (u *undoer) visitPlans(ctx context.Context, plans []*keyPlan, visit func(_ 
 			plan.action = ActionUnknown
 			continue
 		}
-		visit(plan, hasContent &&
+		reportState(hasContent &&
 			(reflect.DeepEqual(newest.Attributes, expected) || reflect.DeepEqual(newest.Attributes, linked)))
 	}
 	return nil

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"slices"
 
 	"photostore/internal/cluster/change"
@@ -197,9 +198,8 @@ func (t *Transaction) completeUpload(command *indexcmd.CompleteUpload) (result i
 // linkParts hands the blobs of the parts that command names over to object, and removes upload.
 func (t *Transaction) linkParts(
 	key keyState, command *indexcmd.CompleteUpload, upload *rows.Upload, object *model.Object,
-) (err error) {
-	object.Blobs, object.Seals, err = t.collectPartBlobs(command)
-	if err != nil {
+) error {
+	if err := t.collectParts(command, object); err != nil {
 		return err
 	}
 	if err := t.checkRestoredBlobs(object.Blobs); err != nil {
@@ -226,33 +226,36 @@ func (t *Transaction) isSameCompletion(completed, object *model.Object) bool {
 	return completed.MD5 == object.MD5 && (hasSameDetails || t.Format < model.Format4)
 }
 
-// collectPartBlobs returns the blobs of the parts that a CompleteUpload names, in order.
-func (t *Transaction) collectPartBlobs(
-	command *indexcmd.CompleteUpload,
-) (blobs []model.BlobRef, seals model.Seals, err error) {
+// collectParts gives object the blobs of the parts that command names, in order, and their earliest UndoTarget.
+func (t *Transaction) collectParts(command *indexcmd.CompleteUpload, object *model.Object) error {
+	object.Blobs, object.Seals = nil, nil
 	parts := command.Object.Parts
 	if len(parts) == 0 || len(parts) != len(command.Revisions) {
-		return nil, nil, model.Errorf(model.CodeInvalidArgument,
+		return model.Errorf(model.CodeInvalidArgument,
 			"the command has %d parts and %d revisions, expected the same positive count",
 			len(parts), len(command.Revisions))
 	}
 	for i, summary := range parts {
 		if i > 0 && summary.Number <= parts[i-1].Number {
-			return nil, nil, model.Errorf(model.CodeInvalidArgument,
+			return model.Errorf(model.CodeInvalidArgument,
 				"part %d follows part %d, expected ascending order",
 				summary.Number, parts[i-1].Number)
 		}
 		part := rows.DecodeRecord[model.Part](&t.Reader, t.Get(rows.EncodePartKey(command.Upload.ID, summary.Number)))
 		if part == nil || part.Revision != command.Revisions[i] || part.Size != summary.Size {
-			return nil, nil, model.Errorf(model.CodeInvalidPart,
+			return model.Errorf(model.CodeInvalidPart,
 				"part %d does not exist or was replaced", summary.Number)
 		}
 		t.batch.work += len(part.Blobs)
 		for index, blob := range part.Blobs {
-			seals, blobs = seals.AppendSeal(len(blobs), part.Seals.GetSeal(index)), append(blobs, blob)
+			object.Seals = object.Seals.AppendSeal(len(object.Blobs), part.Seals.GetSeal(index))
+			object.Blobs = append(object.Blobs, blob)
+		}
+		if target := part.UndoTarget; target != 0 {
+			object.Origin.UndoTarget = min(cmp.Or(object.Origin.UndoTarget, target), target)
 		}
 	}
-	return blobs, seals, ValidateBlobList(blobs, seals, command.Object.Size)
+	return ValidateBlobList(object.Blobs, object.Seals, command.Object.Size)
 }
 
 func (t *Transaction) abortUpload(ref indexcmd.UploadRef) error {
