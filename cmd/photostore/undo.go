@@ -23,8 +23,8 @@ type undoCommand struct {
 }
 
 // skippedKeysHint follows the summary of an undo that has skipped keys.
-const skippedKeysHint = "For a day, every undo to this time skips those keys. If their changes were part of the mistake, " +
-	"give a time that differs by a millisecond."
+const skippedKeysHint = "For a day, every undo to this time skips those keys. " +
+	"If their changes were part of the mistake, give a time that differs by a millisecond."
 
 func (c *undoCommand) Run(ctx context.Context) error {
 	client, err := c.connect()

@@ -50,7 +50,9 @@ func TestObjectsThatWereBroughtBackAreHolders(t *testing.T) {
 
 func TestCopiesOfAnObjectThatWasBroughtBackAreHolders(t *testing.T) {
 	t.Parallel()
-	c := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, PartitionCount: 16})
+	c := harness.StartCluster(t, harness.Options{
+		MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1, PartitionCount: 16,
+	})
 	versioned, plain := c.CreateVersionedBucket("versioned"), c.CreateBucket("plain")
 	for _, key := range []string{"returned", "never-deleted"} {
 		versioned.PutRandomObject(key, 100)
