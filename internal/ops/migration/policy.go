@@ -1,9 +1,16 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"net/http"
 	"slices"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"photostore/internal/ops/remotepolicy"
 )
@@ -61,8 +68,43 @@ func (c *checker) comparePolicies(ctx context.Context, key string) (reason strin
 	if isCovered && isReadable {
 		isCovered, err = c.Source.isPubliclyReadable(ctx, key)
 	}
-	if isCovered || err != nil {
+	if err != nil {
+		return "", err
+	} else if !isCovered {
+		return "the target's bucket policy grants reads without a signature that the source does not", nil
+	}
+	return c.compareTags(ctx, key, slices.Concat(sourceReads.ListTagNames(), targetReads.ListTagNames()))
+}
+
+// compareTags takes the names on which the policies depend. Equal conditions decide alike only for equal tags.
+func (c *checker) compareTags(ctx context.Context, key string, names []string) (reason string, err error) {
+	if len(names) == 0 {
+		return "", nil
+	}
+	sourceTags, sourceErr := c.Source.readTags(ctx, key, names)
+	targetTags, targetErr := c.Target.readTags(ctx, key, names)
+	if err := cmp.Or(sourceErr, targetErr); err != nil || maps.Equal(sourceTags, targetTags) {
 		return "", err
 	}
-	return "the target's bucket policy grants reads without a signature that the source does not", nil
+	return fmt.Sprintf("the bucket policy decides on reads without a signature by tags, which are %q at the source "+
+		"and %q at the target", sourceTags, targetTags), nil
+}
+
+// readTags returns the tags of key that have one of names, in any case.
+func (r *Remote) readTags(ctx context.Context, key string, names []string) (map[string]string, error) {
+	input := &s3.GetObjectTaggingInput{Bucket: &r.bucket, Key: new(r.prefix + key)}
+	output, err := r.client.GetObjectTagging(ctx, input)
+	if hasStatus(err, http.StatusNotFound) {
+		return nil, errChanged
+	} else if err != nil {
+		return nil, fmt.Errorf("read the tags of %q of %s: %w", key, r.path, err)
+	}
+	tags := map[string]string{}
+	for _, tag := range output.TagSet {
+		name := aws.ToString(tag.Key)
+		if slices.ContainsFunc(names, func(selected string) bool { return strings.EqualFold(selected, name) }) {
+			tags[name] = aws.ToString(tag.Value)
+		}
+	}
+	return tags, nil
 }

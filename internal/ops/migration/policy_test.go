@@ -15,7 +15,11 @@ const unconditionalDenyPolicy = `{"Statement": {"Effect": "Deny"}}`
 // openMockRemote lists only the empty object "photo", and serves every key. It requires a signature only with
 // unconditionalDenyPolicy.
 func openMockRemote(t *testing.T, serverName, grants, policy string) *Remote {
-	return openHandlerRemote(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return openHandlerRemote(t, newMockStore(serverName, grants, policy))
+}
+
+func newMockStore(serverName, grants, policy string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Server", serverName)
 		switch query := request.URL.Query(); {
 		case query.Has("list-type"):
@@ -29,7 +33,7 @@ func openMockRemote(t *testing.T, serverName, grants, policy string) *Remote {
 		case policy == unconditionalDenyPolicy && request.Header.Get("Authorization") == "":
 			writer.WriteHeader(http.StatusForbidden)
 		}
-	}))
+	}
 }
 
 func openHandlerRemote(t *testing.T, handler http.Handler) *Remote {
@@ -166,5 +170,28 @@ func TestPolicyOfTheTargetMustPublishNoPrivateObject(t *testing.T) {
 			Target: openMockRemote(t, "", "", `{"Statement": [`+test.target+`]}`),
 		})
 		require.Equal(t, test.expectedCount, report.DifferentCount, test)
+	}
+}
+
+func TestEqualPoliciesNeedEqualTags(t *testing.T) {
+	store := newMockStore("", "", `{"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject",
+		"Resource": "*", "Condition": {"StringLike": {"aws:Referer": "https://example.com/*"},
+		"StringNotEquals": {"s3:ExistingObjectTag/state": "removed"}}}}`)
+	openTaggedRemote := func(tags string) *Remote {
+		return openHandlerRemote(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Query().Has("tagging") {
+				fmt.Fprintf(writer, "<Tagging><TagSet>%s</TagSet></Tagging>", tags)
+			} else {
+				store(writer, request)
+			}
+		}))
+	}
+	const removed = "<Tag><Key>state</Key><Value>removed</Value></Tag>"
+	const unrelated = "<Tag><Key>album</Key><Value>a</Value></Tag>"
+	for tags, expectedCount := range map[[2]string]int64{
+		{removed, ""}: 1, {removed + unrelated, removed}: 0, {unrelated, ""}: 0,
+	} {
+		report := runMockCheck(t, Options{Source: openTaggedRemote(tags[0]), Target: openTaggedRemote(tags[1])})
+		require.Equal(t, expectedCount, report.DifferentCount, tags)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"reflect"
 	"slices"
@@ -138,20 +139,37 @@ func (r Reads) DependsOnRequest() bool {
 
 // hasRequestCondition ignores the object's tags, which are the same for every request.
 func (r Reads) hasRequestCondition(isSelected func(key string) bool) bool {
-	for _, s := range slices.Concat(r.allows, r.denies) {
-		for _, valuesByKey := range s.Condition {
-			for key := range valuesByKey {
-				if !strings.HasPrefix(strings.ToLower(key), "s3:existingobjecttag/") && isSelected(key) {
-					return true
-				}
-			}
+	return slices.ContainsFunc(r.listConditionKeys(),
+		func(key string) bool { return !isTagKey(key) && isSelected(key) })
+}
+
+// ListTagNames returns the object's tags that a condition names.
+func (r Reads) ListTagNames() (names []string) {
+	for _, key := range r.listConditionKeys() {
+		if isTagKey(key) {
+			_, name, _ := strings.Cut(key, "/")
+			names = append(names, name)
 		}
 	}
-	return false
+	return names
+}
+
+func isTagKey(key string) bool {
+	return strings.HasPrefix(strings.ToLower(key), "s3:existingobjecttag/")
+}
+
+func (r Reads) listConditionKeys() (keys []string) {
+	for _, s := range slices.Concat(r.allows, r.denies) {
+		for _, valuesByKey := range s.Condition {
+			keys = slices.AppendSeq(keys, maps.Keys(valuesByKey))
+		}
+	}
+	return keys
 }
 
 // IsNoWiderThan reports whether other, or the public ACL of its object, has each grant of r, and r has each of its
-// denials. Conditions must be equal. Both have only anonymous statements.
+// denials. Conditions must be equal, and the caller compares the tags of ListTagNames. Both have only anonymous
+// statements.
 func (r Reads) IsNoWiderThan(other Reads, hasPublicACL bool) bool {
 	isExtraAllow := func(s statement) bool { return !hasPublicACL && !other.allowsUnder(s.Condition) }
 	isMissingDeny := func(expected statement) bool {
