@@ -14,6 +14,19 @@ A restore that accepts a loss walks past the lost segments, and replays those be
 
 **Rejected.** References at the distances 2, 4, 8 and so on need every earlier reference, which a new leader would have to read from the disks. They also pass no run of two lost segments unless further ones follow.
 
-**What remains.** The first segment of a term names only two more. If the two newest segments are both lost, the restore ends at the checkpoint. The frames before a gap in the tail files are not replayed.
+## Several lost segments, and a gap in the tail files
 
-**Tests.** `TestAcceptedLossKeepsTheSegmentsBeforeALostOne` and `TestWalkFindsTheSegmentsBeforeTheFirstLostOne`.
+**How it showed.** A review of that fix found two remaining losses. If the two newest segments were both lost, the restore ended at the checkpoint. It also dropped the intact frames before a lost one.
+
+**Cause.** Only the newest frame and the later segments named a segment, and the frame names just two. The frames were joined only backwards from the end of the log.
+
+**Fix.** Each log node lists the segments that its frames have named in the file `log-segments` on its data disk, back to the checkpoint and up to 256. The walk continues with the lists of all nodes wherever the intact segments name no earlier one.
+After the last intact segment, the restore follows the frames forwards until one is missing or two branches begin.
+
+**Cost.** Each log node writes and syncs a file of up to 25 kB once for each segment. Frames are unchanged.
+
+**Rejected.** Eight more references in each frame's header would add 560 bytes to every commit, and pass only nine lost segments.
+
+**What remains.** A node looks for a new segment once a second, and each look yields two. Its list therefore omits some if more than two segments are written in a second. A run of lost segments that no list and no intact segment passes hides some earlier ones.
+
+**Tests.** `TestAcceptedLossKeepsTheSegmentsBeforeALostOne`, `TestAcceptedLossKeepsTheSegmentsBeforeTheNewestLostOnes`, `TestAcceptedLossKeepsTheFramesBeforeALostOne`, `TestWalkFindsTheSegmentsBeforeTheFirstLostOne` and `TestKnownSegmentsLeadPastAnyRunOfLostSegments`.

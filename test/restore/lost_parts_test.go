@@ -2,12 +2,14 @@ package restore
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/logchain"
 	"photostore/test/harness"
 )
@@ -58,6 +60,56 @@ func TestAcceptedLossKeepsTheSegmentsBeforeALostOne(t *testing.T) {
 			require.NotContains(t, buckets, "lost-bucket")
 		})
 	}
+}
+
+func TestAcceptedLossKeepsTheSegmentsBeforeTheNewestLostOnes(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, LogBytes: 16 << 20})
+	c.CreateVersionedBucket("intact-bucket")
+	var patterns [][]byte
+	for index := range 3 {
+		c.fillSegment()
+		c.waitForEvidence(c.ListNames(harness.RoleData), getListedSegmentIndex, c.newSegmentFinder()().Last.Index)
+		patterns = append(patterns, []byte(c.CreateVersionedBucket(fmt.Sprint("lost-bucket-", index)).Name))
+	}
+	c.fillSegment()
+	c.Kill("meta-1")
+	c.CorruptEveryCopy(patterns...)
+	c.WipeMetadata()
+	c.Run("restore", "--accept-loss")
+	buckets := c.Run("bucket", "list")
+	require.Contains(t, buckets, "intact-bucket")
+	require.NotContains(t, buckets, "lost-bucket-2")
+}
+
+func getListedSegmentIndex(evidence *wire.LogEvidence) uint64 {
+	if len(evidence.Segments.Segments) == 0 {
+		return 0
+	}
+	return evidence.Segments.Segments[0].Last.Index
+}
+
+func TestAcceptedLossKeepsTheFramesBeforeALostOne(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3})
+	client, findSegment := c.ConnectMetadata(), c.newSegmentFinder()
+	c.CreateVersionedBucket("intact-bucket")
+	request := &wire.ReadTailRequest{AfterIndex: c.readStoredIndex()}
+	c.CreateVersionedBucket("lost-bucket")
+	c.Kill("meta-1")
+	for _, name := range c.ListNames(harness.RoleData) {
+		page, err := wire.MethodReadTail.Call(t.Context(), client.GetTransport(), c.GetNode(name).Address, request)
+		require.NoError(t, err)
+		for _, frame := range page.Frames {
+			if frame.Header.Previous.Index >= request.AfterIndex && len(frame.Entries.Ciphertext) > 0 {
+				c.CorruptBytes(name, frame.Entries.Ciphertext)
+			}
+		}
+	}
+	isInSegment := findSegment().Last.Index > request.AfterIndex
+	c.WipeMetadata()
+	c.Run("restore", "--accept-loss")
+	buckets := c.Run("bucket", "list")
+	require.Contains(t, buckets, "intact-bucket")
+	require.True(t, isInSegment || !strings.Contains(buckets, "lost-bucket"), buckets)
 }
 
 // The two other copies are corrupt too, so the replaced disk makes the repair read them.

@@ -20,6 +20,8 @@ type LogEvidence struct {
 	Group uint64 `cbor:"730,keyasint,omitempty"`
 	// Anchor, unless nil, is the header of an empty frame at the end of the newest segment that the node has heard of.
 	Anchor *recoverylog.FrameHeader `cbor:"3,keyasint,omitempty"`
+	// Segments is empty before model.Format6.
+	Segments recoverylog.SegmentList `cbor:"1741,keyasint,omitzero"`
 	// HasLostLogDirectory means that a log directory of the disk is gone or unusable, with any frames that it held.
 	HasLostLogDirectory bool `cbor:"1740,keyasint,omitempty"`
 }

@@ -54,6 +54,8 @@
 //     were lost. If it is lost or corrupt: the tail is not moved from there.
 //   - `log-anchor`: Only with `--log-dir`. CBOR: a checksum, and the header of an empty frame at the end of the
 //     newest segment. If it is lost or corrupt: written again within a second.
+//   - `log-segments`: From format 6 on, on log nodes. CBOR: a checksum, and a `recoverylog.SegmentList` of the recent
+//     segments. If it is lost or corrupt: begun again within a second.
 //   - `lock`: Empty. It is locked while a process uses the directory. If it is lost or corrupt: created again.
 //
 // N is the segment's number, in ten decimal digits. A segment ends at a restart, at 262,144 records, or at its size

@@ -77,6 +77,7 @@ type node struct {
 	keys         *keySynchronizer
 	tail         *tailServer
 	anchor       *logdir.Anchor
+	segments     *logdir.SegmentHistory
 	queue        *diskqueue.Queue
 	reconciler   *reconcile.Reconciler
 	maintainer   *Maintainer
@@ -154,6 +155,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n.openUploadLog(&config)
 	defer n.store.CloseUploadLog() // It needs the lock of the log directory.
 	n.anchor = logdir.OpenAnchor(config.FS, config.Directory, config.Logger)
+	n.segments = logdir.OpenSegmentHistory(config.FS, config.Directory, config.Logger)
 	defer n.startFlash(&config)()
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
@@ -243,7 +245,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	var background sync.WaitGroup
 	for _, run := range []func(context.Context){
 		n.sendHeartbeats, n.sampleRequests, n.checkDisk, n.reconciler.Run, n.maintainer.Run, n.keys.run,
-		n.eraseFormerFlash, n.checkAddress, n.announceDisk, n.tail.run, n.saveAnchors,
+		n.eraseFormerFlash, n.checkAddress, n.announceDisk, n.tail.run, n.recordSegments,
 	} {
 		background.Go(func() { run(ctx) })
 	}

@@ -2,6 +2,7 @@ package datanode
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -14,19 +15,19 @@ import (
 // anchorInterval is at most the shortest grace period, after which a replaced segment is collected.
 const anchorInterval = time.Second
 
-// saveAnchors records each new segment on the data disk. Otherwise only the frames in the log directory name it.
-func (n *node) saveAnchors(ctx context.Context) {
-	file := n.tail.file.Load()
-	if !file.isInLogDirectory {
-		return
-	}
+// recordSegments records each new segment on the data disk. Otherwise only the tail file and later segments name it.
+func (n *node) recordSegments(ctx context.Context) {
 	errorLog := rate.Sometimes{Interval: errorLogInterval}
 	wait.Repeat(ctx, anchorInterval, func() {
+		file := n.tail.file.Load()
 		state, err := file.Seal(&wire.SealTailRequest{})
 		if err != nil || state.Newest == nil || n.store.GetUsage().Failure != nil {
-			return // The node's report names a failed file or disk, and an evacuated file needs no anchor.
+			return // The node's report names a failed file or disk.
 		}
-		if err := n.anchor.SaveHeader(state.Newest); err != nil {
+		if file.isInLogDirectory {
+			err = n.anchor.SaveHeader(state.Newest)
+		}
+		if err = errors.Join(err, n.segments.RecordFrame(state.Newest)); err != nil {
 			errorLog.Do(func() { n.logger.Warn("cannot record the newest segment on the data disk", "error", err) })
 		}
 	})
@@ -39,7 +40,7 @@ func (n *node) handleReadLogEvidence(_ context.Context, disk *model.DiskID) (*wi
 	state := n.meta.GetState()
 	return &wire.LogEvidence{
 		Lineage: state.Lineage, Index: state.Index, Witness: state.Witness.GetEntryID(), Group: state.Witness.Group,
-		Anchor:              n.anchor.GetHeader(),
+		Anchor: n.anchor.GetHeader(), Segments: n.segments.GetList(),
 		HasLostLogDirectory: len(n.logDirectory.LostPaths) > 0 || n.logDirectory.Failure != nil,
 	}, nil
 }

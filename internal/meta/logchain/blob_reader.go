@@ -39,8 +39,10 @@ type Reader struct {
 	Transport *rpc.Client
 	Disks     []Disk
 	Keys      []model.DataKey
-	// SkipsLostSegments makes OpenLog search for the segments before a lost one. Each lost one may take callTimeout.
+	// SkipsLostSegments makes OpenLog search for the entries before a gap. Each lost segment may take callTimeout.
 	SkipsLostSegments bool
+	// KnownSegments is the result of Evidence.ListSegments. It serves that search.
+	KnownSegments []recoverylog.SegmentRef
 }
 
 // NewReader returns a reader of the nodes in placementMap that are up.

@@ -1,9 +1,11 @@
 package logchain
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
@@ -100,6 +102,21 @@ func (e *Evidence) FindNewestAnchor() (newest *recoverylog.FrameHeader) {
 		}
 	}
 	return newest
+}
+
+// ListSegments returns the segments of lineage that the disks have recorded, from the newest to the oldest.
+func (e *Evidence) ListSegments(lineage model.Lineage) []recoverylog.SegmentRef {
+	segments := map[model.EntryID]recoverylog.SegmentRef{}
+	for _, known := range e.disks {
+		for _, segment := range known.Segments.Segments {
+			if known.Segments.Lineage == lineage {
+				segments[segment.Last] = segment
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(segments), func(a, b recoverylog.SegmentRef) int {
+		return cmp.Or(cmp.Compare(b.Last.Index, a.Last.Index), cmp.Compare(b.Last.Term, a.Last.Term))
+	})
 }
 
 // MayHaveLog reports whether a disk has a frame or an anchor, or may have lost its frames before it had an anchor.

@@ -43,6 +43,20 @@ func (s frameSet) traceBack(last model.EntryID, afterIndex uint64) Run {
 	return run
 }
 
+// traceForward returns the longest run after start that ends at or before lastIndex. It also ends where two branches
+// begin, because only the end of the log shows which of them was given up.
+func (s frameSet) traceForward(start model.EntryID, lastIndex uint64) Run {
+	successors := map[model.EntryID][]model.EntryID{}
+	for id, entry := range s {
+		successors[entry.previous] = append(successors[entry.previous], id)
+	}
+	run := Run{Start: start}
+	for next := successors[start]; len(next) == 1 && next[0].Index <= lastIndex; next = successors[next[0]] {
+		run.Entries = append(run.Entries, model.LogEntry{ID: next[0], Proposal: s[next[0]].proposal})
+	}
+	return run
+}
+
 // FindNewestFrame returns the greatest frame that a disk reports, or nil, and the disks that have answered.
 // Unlike logclient.Finder it needs no quorum, so a later frame may exist.
 func (r *Reader) FindNewestFrame(
@@ -63,11 +77,22 @@ func (r *Reader) readTailStates(ctx context.Context, cluster model.ClusterID) it
 	})
 }
 
-// readFrames returns the entries after afterIndex up to last from the tail files. It returns as soon as
-// they are complete, because every frame has several copies.
+// readFrames returns the entries after afterIndex up to last from the tail files.
 func (r *Reader) readFrames(
 	ctx context.Context, cluster model.ClusterID, afterIndex uint64, last model.EntryID,
 ) (Run, error) {
+	frames, err := r.collectFrames(ctx, cluster, afterIndex, last)
+	if err != nil {
+		return Run{}, err
+	}
+	return frames.traceBack(last, afterIndex), nil
+}
+
+// collectFrames returns as soon as it has the entries after afterIndex up to last, because every frame has several
+// copies. With an error, it returns the frames that it has found.
+func (r *Reader) collectFrames(
+	ctx context.Context, cluster model.ClusterID, afterIndex uint64, last model.EntryID,
+) (frameSet, error) {
 	type page struct {
 		disk Disk
 		*wire.TailPage
@@ -108,10 +133,10 @@ func (r *Reader) readFrames(
 		if haveAllAnswered && failure == nil {
 			failure = errAllAnswered
 		}
-		return Run{}, errors.Join(ctx.Err(), failure, fmt.Errorf(
+		return frames, errors.Join(ctx.Err(), failure, fmt.Errorf(
 			"%w: none of the %d data nodes that were found has entry %d", ErrGap, len(r.Disks), start.Index))
 	}
-	return frames.traceBack(last, afterIndex), nil
+	return frames, nil
 }
 
 var errAllAnswered = errors.New("each data node that was asked has returned its frames")

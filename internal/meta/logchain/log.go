@@ -1,6 +1,7 @@
 package logchain
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -23,22 +24,26 @@ func (r *Reader) OpenLog(ctx context.Context, start model.EntryID, end *recovery
 	if start.Index > end.Last.Index {
 		return log, fmt.Errorf("%w: it ends at entry %d, before entry %d", ErrGap, end.Last.Index, start.Index)
 	}
-	segments, failure := listSegments(end.NewestSegment, start.Index, r.SkipsLostSegments,
+	segments, failure := listSegments(end.NewestSegment, start.Index, r.SkipsLostSegments, r.KnownSegments,
 		func(ref recoverylog.SegmentRef) (Segment, error) { return r.OpenSegment(ctx, ref) })
 	for _, segment := range segments {
 		if segment.Start.Index > position.Index {
-			return log, fmt.Errorf("%w: it lacks entries %d to %d", ErrGap, position.Index+1, segment.Start.Index)
+			failure = fmt.Errorf("%w: it lacks entries %d to %d", ErrGap, position.Index+1, segment.Start.Index)
+			break
 		}
 		log.segments, position = append(log.segments, segment), segment.Last
 	}
-	if failure != nil {
+	if failure != nil && !r.SkipsLostSegments {
 		return log, failure
 	}
-	frames, err := r.readFrames(ctx, end.Cluster, position.Index, end.Last)
+	// A log node that has missed a segment still has its frames.
+	frames, err := r.collectFrames(ctx, end.Cluster, position.Index, end.Last)
 	if err == nil {
-		log.frames, err = frames.SliceAfter(position)
+		log.frames, err = frames.traceBack(end.Last, position.Index).SliceAfter(position)
+	} else if r.SkipsLostSegments {
+		log.frames = frames.traceForward(position, end.Last.Index)
 	}
-	return log, err
+	return log, cmp.Or(failure, err)
 }
 
 // VisitRuns passes all entries to visit, in order. No run is empty.

@@ -39,15 +39,54 @@ func TestWalkFindsTheSegmentsBeforeTheFirstLostOne(t *testing.T) {
 			}
 			return segments[ref.Last.Index], nil
 		}
-		found, err := listSegments(newest, 0, true, open)
+		found, err := listSegments(newest, 0, true, nil, open)
 		require.ErrorIs(t, err, ErrGap)
 		require.Len(t, found, int(lostIndexes[0]-1), lostIndexes)
 		for position, segment := range found {
 			require.EqualValues(t, position+1, segment.Last.Index)
 			require.Nil(t, segment.Predecessor.Header)
 		}
-		found, err = listSegments(newest, 0, false, open)
+		found, err = listSegments(newest, 0, false, nil, open)
 		require.ErrorIs(t, err, ErrGap)
 		require.Empty(t, found)
 	}
+}
+
+func TestKnownSegmentsLeadPastAnyRunOfLostSegments(t *testing.T) {
+	const segmentCount = 30
+	segments, newest := buildSegments(segmentCount, 20)
+	var known []recoverylog.SegmentRef
+	for index := uint64(segmentCount); index > 0; index-- {
+		known = append(known, recoverylog.SegmentRef{Last: segments[index].Last})
+	}
+	for firstLost := uint64(1); firstLost <= segmentCount; firstLost++ {
+		for lastLost := firstLost; lastLost <= segmentCount; lastLost++ {
+			found, err := listSegments(newest, 0, true, known, func(ref recoverylog.SegmentRef) (Segment, error) {
+				if ref.Last.Index >= firstLost && ref.Last.Index <= lastLost {
+					return Segment{}, ErrGap
+				}
+				return segments[ref.Last.Index], nil
+			})
+			require.ErrorIs(t, err, ErrGap)
+			require.Len(t, found, int(firstLost-1), "segments %d to %d are lost", firstLost, lastLost)
+		}
+	}
+}
+
+func TestForwardTraceEndsAtAGapOrAFork(t *testing.T) {
+	buildRun := func(start model.EntryID, term, lastIndex uint64) Run {
+		run := Run{Start: start}
+		for index := start.Index + 1; index <= lastIndex; index++ {
+			run.Entries = append(run.Entries, model.LogEntry{ID: model.EntryID{Term: term, Index: index}})
+		}
+		return run
+	}
+	start, frames := model.EntryID{Term: 1, Index: 10}, frameSet{}
+	frames.addRun(buildRun(start, 1, 15))
+	frames.addRun(buildRun(model.EntryID{Term: 1, Index: 17}, 1, 20))
+	require.Equal(t, buildRun(start, 1, 15), frames.traceForward(start, 20))
+	require.Equal(t, buildRun(start, 1, 12), frames.traceForward(start, 12))
+	require.Empty(t, frames.traceForward(model.EntryID{Term: 2, Index: 10}, 20).Entries)
+	frames.addRun(buildRun(model.EntryID{Term: 1, Index: 13}, 2, 14))
+	require.Equal(t, buildRun(start, 1, 13), frames.traceForward(start, 20))
 }

@@ -16,7 +16,7 @@ import (
 // The header lies in the first sealed block, so a walk back along the chain reads only that.
 const headerLengthSize = 4
 
-// maxAncestorCount is the number of consecutive lost segments that a walk can pass.
+// maxAncestorCount is the number of consecutive lost segments that a walk can pass without Reader.KnownSegments.
 const maxAncestorCount = 8
 
 func encodeSegment(header recoverylog.SegmentHeader, entries []model.LogEntry) []byte {
@@ -136,9 +136,10 @@ func (r *Reader) FindCheckpoint(ctx context.Context, ref recoverylog.SegmentRef)
 }
 
 // listSegments returns the segments up to newest that end after afterIndex, oldest first. If open fails, it returns
-// that error, and with skipsLost also the segments before the earliest failure.
+// that error, and with skipsLost also the segments before the earliest failure. It then continues with known, which
+// begins with the newest, wherever the intact segments name no earlier one.
 func listSegments(
-	newest recoverylog.SegmentRef, afterIndex uint64, skipsLost bool,
+	newest recoverylog.SegmentRef, afterIndex uint64, skipsLost bool, known []recoverylog.SegmentRef,
 	open func(recoverylog.SegmentRef) (Segment, error),
 ) (segments []Segment, failure error) {
 	for unread := []recoverylog.SegmentRef{newest}; len(unread) > 0 && unread[0].Last.Index > afterIndex; {
@@ -151,8 +152,11 @@ func listSegments(
 			return nil, err
 		case unread[0].Header != nil:
 			segments, failure, unread = nil, err, []recoverylog.SegmentRef{unread[0].Header.Predecessor}
-		default:
+		case len(unread) > 1:
 			segments, failure, unread = nil, err, unread[1:]
+		default:
+			isTried := func(ref recoverylog.SegmentRef) bool { return ref.Last.Index >= unread[0].Last.Index }
+			segments, failure, unread = nil, err, slices.DeleteFunc(slices.Clone(known), isTried)
 		}
 	}
 	slices.Reverse(segments)
@@ -170,13 +174,8 @@ func buildSegmentHeader(
 	if chain.Former.Header != nil {
 		candidates = append(candidates, chain.Former.Header.Predecessor)
 	}
-	limit := chain.Newest.Last.Index
-	for _, ref := range append(candidates, knownAncestors...) {
-		if ref.Header = nil; ref.Last.Index < limit && ref.Last.Index > chain.Complete.Applied.Index &&
-			len(header.Ancestors) < maxAncestorCount {
-			header.Ancestors, limit = append(header.Ancestors, ref), ref.Last.Index
-		}
-	}
+	header.Ancestors = recoverylog.AppendEarlierSegments(nil, append(candidates, knownAncestors...),
+		chain.Newest.Last.Index, chain.Complete, maxAncestorCount)
 	return header
 }
 

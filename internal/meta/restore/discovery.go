@@ -136,7 +136,7 @@ func (r *rebuild) findEnd(ctx context.Context) error {
 		return errPrecedesLog // The data nodes have started meanwhile.
 	} else if r.AcceptsLoss {
 		if r.end = r.findLatestKnownEnd(ctx); r.end != nil {
-			err = nil
+			r.reader.KnownSegments, err = r.evidence.ListSegments(r.end.Lineage), nil
 		}
 	}
 	if err == nil && r.CheckEnd != nil {
