@@ -3,14 +3,25 @@ package uncached
 import (
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"photostore/internal/base/buffer"
 )
 
 // ErrShortRead means that a read of the medium ended before the end of the file.
 var ErrShortRead = errors.New("the disk returned fewer bytes than the file holds")
+
+// corruptionErrors are the errors by which Linux file systems report a damaged block or inode.
+var corruptionErrors = []error{unix.EIO, unix.EBADMSG, unix.EUCLEAN, unix.ENODATA, unix.EILSEQ}
+
+// IsUnreadable reports whether err means that the disk cannot return the blocks that a read asked for.
+func IsUnreadable(err error) bool {
+	return errors.Is(err, ErrShortRead) ||
+		slices.ContainsFunc(corruptionErrors, func(target error) bool { return errors.Is(err, target) })
+}
 
 const (
 	// minAlignment is the size of a page.

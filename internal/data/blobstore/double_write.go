@@ -49,7 +49,7 @@ func (b *fileBatch) readPartialBlocks(
 			clear(content[edges[0].Start-extent.Start : edges[0].End-extent.Start])
 		}
 		switch {
-		case isUnreadable(err):
+		case uncached.IsUnreadable(err):
 			unreadableCount++
 		case err != nil && !errors.Is(err, io.EOF):
 			return nil, 0, err
@@ -137,7 +137,7 @@ func (b *fileBatch) saveDoubleWriteFile(blocks []partialBlock) (err error) {
 // computeDeletionFileCRC takes a missing or unreadable deletion file for an empty one.
 func (d *directory) computeDeletionFileCRC(number segment.Number) (uint32, error) {
 	content, err := d.readFile(number.FormatFileName(segment.DeletionSuffix), nil)
-	if isNotExist(err) || isUnreadable(err) {
+	if isNotExist(err) || uncached.IsUnreadable(err) {
 		return model.ComputeCRC(nil), nil
 	}
 	return model.ComputeCRC(content), err
@@ -205,7 +205,7 @@ func (s *Store) restoreBlock(files *fileBatch, block partialBlock) error {
 	isIntact := err == nil && (model.ComputeCRC(stored) == block.PreviousCRC || bytes.Equal(stored, block.Content))
 	if isIntact || errors.Is(err, io.EOF) {
 		return nil
-	} else if err != nil && !isUnreadable(err) {
+	} else if err != nil && !uncached.IsUnreadable(err) {
 		return err
 	}
 	s.options.Logger.Warn("restoring a block after an interrupted erasure",

@@ -154,7 +154,7 @@ func (l *segmentLoader) loadSegment(number segment.Number) (*catalog.Segment, []
 	}
 	seg := &catalog.Segment{Number: number, Inode: getInode(info), MinFileSize: info.Size()}
 	deletions, err := d.readFile(number.FormatFileName(segment.DeletionSuffix), nil)
-	areDeletionsLost := isUnreadable(err)
+	areDeletionsLost := uncached.IsUnreadable(err)
 	if areDeletionsLost {
 		l.store.options.Logger.Error("deletion file is unreadable; scanning its segment",
 			"segment", number, "error", err)

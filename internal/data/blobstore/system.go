@@ -38,14 +38,9 @@ func isTransient(err error) bool {
 	return isAnyOf(err, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EAGAIN, syscall.EINTR)
 }
 
-// isUnreadable reports whether the disk cannot return the blocks that a read asked for.
-func isUnreadable(err error) bool {
-	return errors.Is(err, uncached.ErrShortRead) || isAnyOf(err, corruptionErrors...)
-}
-
 // isCorruption reports whether a record's bytes are wrong, unreadable or absent from their file.
 func isCorruption(err error) bool {
-	return isUnreadable(err) || isAnyOf(err, errChecksumMismatch, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist)
+	return uncached.IsUnreadable(err) || isAnyOf(err, errChecksumMismatch, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist)
 }
 
 // measureBlockBytes returns the space that a file takes, or zero if the file system does not tell.
@@ -74,9 +69,6 @@ func getInode(info vfs.FileInfo) uint64 {
 	return 0
 }
 
-// corruptionErrors are the errors by which Linux file systems report a damaged block or inode.
-var corruptionErrors = []error{unix.EIO, unix.EBADMSG, unix.EUCLEAN, unix.ENODATA, unix.EILSEQ}
-
 // punchHole deallocates an extent, which then reads as zeros.
 func punchHole(file vfs.File, hole segment.Extent) error {
 	if file.Fd() == vfs.InvalidFd {
@@ -94,13 +86,13 @@ type zeroFillingReader struct {
 
 func (r *zeroFillingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := r.file.ReadAt(buffer, offset)
-	if !isUnreadable(err) {
+	if !uncached.IsUnreadable(err) {
 		return count, err
 	}
 	for count < len(buffer) {
 		position := offset + int64(count)
 		page := buffer[count:min(len(buffer), count+int(pageSize-position%pageSize))]
-		if err := readFull(r.file, position, page); isUnreadable(err) {
+		if err := readFull(r.file, position, page); uncached.IsUnreadable(err) {
 			clear(page)
 			r.unreadablePages = append(r.unreadablePages,
 				segment.Extent{Start: position, End: position + int64(len(page))})

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"syscall"
 
 	"photostore/internal/base/codec"
 	"photostore/internal/base/uncached"
@@ -121,8 +120,7 @@ func readEnvelope(file io.ReaderAt, within extent, body any) (pageCount int, err
 
 // isDamage reports whether err is about the content of the file, and not about this process.
 func isDamage(err error) bool {
-	return slices.ContainsFunc([]error{errNoRecord, io.EOF, uncached.ErrShortRead, syscall.EIO, syscall.EBADMSG},
-		func(target error) bool { return errors.Is(err, target) })
+	return errors.Is(err, errNoRecord) || errors.Is(err, io.EOF) || uncached.IsUnreadable(err)
 }
 
 // content is the result of scanFile.

@@ -234,6 +234,25 @@ func TestFailedFlushIsNotRetried(t *testing.T) {
 	require.Nil(t, f.seal(0).Newest)
 }
 
+func TestUnreadableFreePageIsSkipped(t *testing.T) {
+	for _, cause := range []error{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EUCLEAN} {
+		f := newFixture(t, MaxSizeBytes)
+		id, readCount := f.appendFrame(1, 1, 0, 100).Tail, 0
+		lastPageOffset := f.GetStatus().SizeBytes - pageSize
+		f.injectError = func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && operation.Offset == lastPageOffset {
+				readCount++
+				return cause
+			}
+			return nil
+		}
+		f.reopen()
+		require.NotZero(t, readCount)
+		require.NoError(t, f.GetStatus().Failure)
+		require.Equal(t, id, f.appendFrame(1, 2, 0, 100).Tail)
+	}
+}
+
 func TestDamagedFileGetsANewID(t *testing.T) {
 	flipBit := func(index uint64) func([]byte) []byte {
 		return func(content []byte) []byte {
