@@ -1,16 +1,16 @@
-# Members on two branches of the log neither elect a leader nor accept a restore (open)
+# Members on two branches of the log neither elected a leader nor accepted a restore
 
 **Symptom.** Seed 10371 of 9,000 further seeds of the simulation, at 983988cb, did not converge. One of five members was wiped, and the others were rolled back, two to each of two branches of the log.
 No branch had a majority, so no leader was elected. The restore refused, because the members hold a majority of a group that is not fenced. Nothing was lost or answered wrongly.
 
 **Cause.** A member fences itself only as a leader or on a leader's word, and a restore takes a majority that is not fenced for a group that may still serve.
 
-**What to do.** Move the members' directories away, and run the restore. That step was not tried on this seed.
+**Fix.** The restore counts a voter for a candidate only if their committed histories do not conflict. The members use the same test to refuse each other's messages, so such a pair never elects a leader.
+The restore still ends at the end of the recovery log, and discards the members' states only once the new index is verified.
 
-**Possible fix, not tried.** The restore could count only the members whose logs lie on one branch.
+**Cost.** None.
 
-**Test.** The scenario `forked_members_block_restore` is expected to fail. It builds the fork on three real members, one of which is wiped and one current. The branch of the third is shorter and has a lower term than the recovery log.
-In five other forks a member fenced itself or could not lead, and the restore succeeded.
+**Test.** `TestMembersOnDifferentBranchesFormNoMajority`. A script also built the fork on three real members, of which one was wiped and one current. The restore failed there without the fix, and succeeds with it.
 
 ## Two other failures of those seeds
 

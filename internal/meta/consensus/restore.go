@@ -117,14 +117,22 @@ func FindWorkingGroup(reports []wire.MemberReport) (working *wire.MemberReport) 
 		// The candidate's member list decides, since a restarted voter may not have applied its promotion yet.
 		able := slices.DeleteFunc(slices.Clone(reports), func(other wire.MemberReport) bool {
 			other.Members = report.Members
-			// No voter elects a candidate whose log is behind its own.
-			return other.Group != report.Group || !other.CanVote() || report.LastEntry.IsBefore(other.LastEntry)
+			// No voter elects a candidate whose log is behind its own, or on another branch.
+			return other.Group != report.Group || !other.CanVote() || report.LastEntry.IsBefore(other.LastEntry) ||
+				areForked(report.History, other.History)
 		})
 		if report.CanLead() && (report.IsLeader || (working == nil && 2*len(able) > len(voters))) {
 			working = &report
 		}
 	}
 	return working
+}
+
+// areForked reports whether one of two members with these committed histories refuses the messages of the other.
+func areForked(first, second model.History) bool {
+	_, isRefusedByFirst := first.FindConflict(second)
+	_, isRefusedBySecond := second.FindConflict(first)
+	return isRefusedByFirst || isRefusedBySecond
 }
 
 // CheckFormerMembers returns an error unless the group that wrote end can no longer form a majority. Such a group

@@ -28,6 +28,21 @@ func TestGroupWorksOnlyIfOneLogReachesTheKnownCommit(t *testing.T) {
 	require.ErrorContains(t, checkFormerReports(reports, nil, len(members)), "still form a majority")
 }
 
+func TestMembersOnDifferentBranchesFormNoMajority(t *testing.T) {
+	members := []model.Member{{ID: 1}, {ID: 2}, {ID: 3}}
+	buildReport := func(id, term, lastIndex uint64) wire.MemberReport {
+		history := model.History{
+			TermStarts: []model.EntryID{{Term: 1, Index: 1}, {Term: term, Index: 10}}, LastIndex: lastIndex,
+		}
+		return wire.MemberReport{Group: 1, ID: id, Members: members, History: history, LastEntry: history.GetLastEntry()}
+	}
+	reports := []wire.MemberReport{buildReport(1, 5, 12), buildReport(2, 7, 20), {}}
+	require.Nil(t, FindWorkingGroup(reports))
+	require.NoError(t, checkFormerReports(reports, nil, len(members)))
+	reports[2] = buildReport(3, 5, 11)
+	require.EqualValues(t, 1, FindWorkingGroup(reports).ID)
+}
+
 // A power loss returns a member to an earlier member list, until it has applied its log again.
 func TestVotersOfTheCandidateCountBeforeTheyApplyTheirPromotion(t *testing.T) {
 	voters := []model.Member{{ID: 1}, {ID: 2}, {ID: 3}}
