@@ -30,7 +30,7 @@ func (t *Transaction) abandonLogNodes(command *indexcmd.AbandonLogNodes) {
 		t.Settings.CollectionEnabled = false
 		if t.Format >= model.Format6 {
 			t.Branch = max(t.GetBranch()+1, model.Lineage(command.WallTime))
-			t.skipIDsOfEarlierLineages()
+			t.skipIDsOfOtherBranches(command.WallTime)
 			// The clock has advanced since the cold start, but no event was delivered.
 			t.recordRestoreLoss(command.WallTime, func(queue *change.Queue) int64 { return queue.DeliveredUntil })
 		}

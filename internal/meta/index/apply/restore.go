@@ -15,6 +15,8 @@ const (
 	// idsPerMillisecond exceeds the rate at which a cluster assigns IDs. A lineage is a time, so its
 	// IDs start above those of every earlier lineage, even one that the backup does not know.
 	idsPerMillisecond = 1 << 12
+	// idPeriod is the number of IDs that correspond to 8.7 years.
+	idPeriod = 1 << 50
 	// maxRestorePointCount bounds the header.
 	maxRestorePointCount = 8
 )
@@ -54,7 +56,7 @@ func (t *Transaction) StartLineage(now int64, kind model.RestoreKind) {
 	for range model.GenerationsPerGrace + 1 {
 		t.startGeneration()
 	}
-	t.skipIDsOfEarlierLineages()
+	t.skipIDsOfOtherBranches(now)
 	t.ConfigVersion++
 }
 
@@ -102,6 +104,23 @@ func (t *Transaction) recordResumptionTimes(previous *model.Settings) {
 
 func (t *Transaction) skipIDsOfEarlierLineages() {
 	t.LastID = max(t.LastID+RestoreIDGap, uint64(t.GetBranch())*idsPerMillisecond)
+}
+
+// skipIDsOfOtherBranches sets the first ID of a branch that begins at now, in milliseconds since the Unix epoch.
+//
+// That ID must depend on now, because another branch may have begun from the same state. It is now times
+// idsPerMillisecond, which no branch with a right clock has reached. If the state's IDs are ahead of its time, or now is
+// behind that, whole periods are added. The IDs then pass RestoreIDGap, and still differ modulo idPeriod.
+func (t *Transaction) skipIDsOfOtherBranches(now int64) {
+	stateTime := max(t.WallTime, t.LeaderTime)
+	minID := t.LastID + RestoreIDGap
+	if int64(t.LastID/idsPerMillisecond) < stateTime && stateTime < now {
+		minID = t.LastID
+	}
+	t.LastID = uint64(max(now, 0)) * idsPerMillisecond
+	for t.LastID < minID {
+		t.LastID += idPeriod
+	}
 }
 
 // checkRestoredBlobs refuses a write whose content is blobs of the backup, which may have been collected since.
