@@ -34,7 +34,9 @@ func TestMembersOnDifferentBranchesFormNoMajority(t *testing.T) {
 		history := model.History{
 			TermStarts: []model.EntryID{{Term: 1, Index: 1}, {Term: term, Index: 10}}, LastIndex: lastIndex,
 		}
-		return wire.MemberReport{Group: 1, ID: id, Members: members, History: history, LastEntry: history.GetLastEntry()}
+		return wire.MemberReport{
+			Group: 1, ID: id, Members: members, History: history, LastEntry: history.GetLastEntry(),
+		}
 	}
 	reports := []wire.MemberReport{buildReport(1, 5, 12), buildReport(2, 7, 20), {}}
 	require.Nil(t, FindWorkingGroup(reports))

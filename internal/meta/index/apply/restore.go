@@ -109,8 +109,8 @@ func (t *Transaction) skipIDsOfEarlierLineages() {
 // skipIDsOfOtherBranches sets the first ID of a branch that begins at now, in milliseconds since the Unix epoch.
 //
 // That ID must depend on now, because another branch may have begun from the same state. It is now times
-// idsPerMillisecond, which no branch with a right clock has reached. If the state's IDs are ahead of its time, or now is
-// behind that, whole periods are added. The IDs then pass RestoreIDGap, and still differ modulo idPeriod.
+// idsPerMillisecond, which no branch with a right clock has reached. If the state's IDs are ahead of its time, or now
+// is behind that, whole periods are added. The IDs then pass RestoreIDGap, and still differ modulo idPeriod.
 func (t *Transaction) skipIDsOfOtherBranches(now int64) {
 	stateTime := max(t.WallTime, t.LeaderTime)
 	minID := t.LastID + RestoreIDGap
