@@ -12,6 +12,6 @@ It does not do so for 403, because a key without the right to write could then f
 
 **Cost.** One commit for each such retry. A late request seeks in five scopes instead of three.
 
-**Limit.** The fingerprint of a command other than an upload has the bucket's ID. The unnumbered retry of a DELETE therefore does not refuse its first attempt in a new bucket.
+The unnumbered retry of a DELETE needed [a further fix](held-delete-in-a-new-bucket.md).
 
 **Tests.** `TestLateWriteMatrix` and `TestHeldAttemptOfACallThatFailedAtTheGatewayHasNoEffect`.

@@ -18,8 +18,7 @@ A client must read the status line to its end, and not with a single `recv`.
 **Limits.** The bug remains behind every proxy, the shipped nginx and HAProxy configurations included. A probe or a confirmation reaches only the proxy, which receives the client's FIN
 one round trip after the request. With an outage of 4 s and a round trip of 80 ms, 5 of 5 uploads were lost behind each, and 0 of 10 without a proxy. The scenario `retransmitted_delete_behind_proxy` shows it.
 
-The commands of one batch do not conflict, so a retransmitted write still
-follows a later one that reaches the same gateway within the same few milliseconds.
+A change in the write's own batch needed [a further fix](late-write-in-one-batch.md).
 
 | Option | Outcome |
 |---|---|

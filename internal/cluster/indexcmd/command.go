@@ -47,7 +47,7 @@ type Batch struct {
 	Generation model.Generation `cbor:"7,keyasint,omitempty"`
 	// KnownIndex is the newest log index that the client knew before it checked that its own
 	// clients were still connected. A command whose key or bucket was changed after KnownIndex by
-	// another batch fails with model.CodeConflict (invariant I6).
+	// another batch fails with model.CodeConflict (invariant I6). See also Command.ConflictsWithBatch.
 	KnownIndex model.LogIndex `cbor:"8,keyasint,omitempty"`
 	// Time is the client's clock in milliseconds since the Unix epoch. It sets the timestamps before
 	// model.Format5.
@@ -160,6 +160,11 @@ type Command struct {
 	UniqueCall  uint64       `cbor:"601,keyasint,omitempty"`
 	SlowBody    *SlowBody    `cbor:"602,keyasint,omitempty"`
 	RecordRetry *RecordRetry `cbor:"603,keyasint,omitempty"`
+	// FormerFingerprint, unless zero, is what Attempt.Fingerprint would have been before model.Format6, which it needs.
+	FormerFingerprint uint32 `cbor:"604,keyasint,omitempty"`
+	// ConflictsWithBatch counts the preceding commands of the batch as changes after the known index, because the
+	// request may be older than theirs. It needs model.Format6.
+	ConflictsWithBatch bool `cbor:"605,keyasint,omitempty"`
 
 	// FirstDataKey may accompany an Initialize or an UpgradeFormat to model.Format4, which then adds it unless the
 	// index has a data key. No copy of the index in the new format then precedes that key.

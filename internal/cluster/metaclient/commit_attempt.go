@@ -71,12 +71,16 @@ func (c *Core) describeAttempt(command *indexcmd.Command, pending *Proposal, kno
 		alias = arrivals.ComputeBucketAlias(pending.timing.BucketName)
 		changedScopes = arrivals.AppendChangedScopes(changedScopes[:0], command, alias)
 	}
-	attempt.Scopes, attempt.Fingerprint = restrictScopes(changedScopes, signing.Signer), computeFingerprint(command)
+	attempt.Scopes = restrictScopes(changedScopes, signing.Signer)
+	attempt.Fingerprint = computeFingerprint(pending.command, known.Format)
 	if attempt.Lateness = lateness; lateness != nil {
 		// The changes before model.Format6 are recorded under the bucket's ID.
 		scopes := append(pending.listOverwrittenScopes(alias), pending.listOverwrittenScopes(arrivals.NoAlias)...)
 		slices.Sort(scopes)
 		lateness.Scopes = restrictScopes(slices.Compact(scopes), signing.Signer)
+		if former := computeFingerprint(pending.command, model.Format5); former != attempt.Fingerprint {
+			command.FormerFingerprint = former
+		}
 	}
 	command.Attempt, command.SlowBody = attempt, body
 	if attempt.Call != 0 && known.Format >= model.Format6 {
@@ -123,7 +127,7 @@ func restrictScopes(scopes []arrivals.Scope, signer uint64) []uint64 {
 }
 
 // computeFingerprint leaves out what each attempt draws anew, such as blob IDs.
-func computeFingerprint(command *indexcmd.Command) (fingerprint uint32) {
+func computeFingerprint(command indexcmd.Command, format model.Format) (fingerprint uint32) {
 	switch {
 	case command.PutObject != nil:
 		return binary.BigEndian.Uint32(command.PutObject.Object.MD5[:])
@@ -134,6 +138,28 @@ func computeFingerprint(command *indexcmd.Command) (fingerprint uint32) {
 	case command.StageBlob != nil:
 		return 0
 	}
-	codec.UseEncoding(command, func(data []byte) { fingerprint = crc32.ChecksumIEEE(data) })
+	if format >= model.Format6 {
+		clearResolvedFields(&command)
+	}
+	codec.UseEncoding(&command, func(data []byte) { fingerprint = crc32.ChecksumIEEE(data) })
 	return fingerprint
+}
+
+// clearResolvedFields removes what the gateway has looked up, which may differ between the attempts of one call.
+// It modifies nothing that command points to.
+func clearResolvedFields(command *indexcmd.Command) {
+	command.PolicyVersion, command.SourceBucket = 0, 0
+	switch {
+	case command.DeleteObject != nil:
+		command.DeleteObject = new(*command.DeleteObject)
+		command.DeleteObject.Target.Bucket = 0
+	case command.UpdateObject != nil:
+		command.UpdateObject = new(*command.UpdateObject)
+		command.UpdateObject.Target.Bucket = 0
+	case command.UpdateBucket != nil:
+		command.UpdateBucket = new(*command.UpdateBucket)
+		command.UpdateBucket.Bucket = 0
+	case command.DeleteBucket != nil:
+		command.DeleteBucket = new(model.BucketID)
+	}
 }

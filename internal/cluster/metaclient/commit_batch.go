@@ -162,6 +162,7 @@ func (c *Core) buildBatch(batch *CommitBatch, proposals []*Proposal, known *inde
 		hasDeadlineIndex := pending.isDelayed && pending.deadlineIndex < pending.knownIndex
 		if pending.needsProbe() {
 			c.lowerKnownIndex(pending, known)
+			built.Commands[position].ConflictsWithBatch = known.Format >= model.Format6
 			hasDeadlineIndex = pending.deadlineIndex != pending.knownIndex
 		}
 		if pending.isDelayed || pending.knownIndex < known.Index {

@@ -3,6 +3,7 @@ package apply
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
@@ -37,7 +38,7 @@ func (t *Transaction) applyAttempt(command *indexcmd.Command) (result indexcmd.C
 		return t.applyCommand(command)
 	}
 	if t.Format < model.Format6 {
-		command.UniqueCall, command.SlowBody = 0, nil
+		command.UniqueCall, command.SlowBody, command.FormerFingerprint = 0, nil, 0
 	}
 	if err := t.rankAmongRetries(attempt, command.UniqueCall); err != nil {
 		return result, err
@@ -48,8 +49,12 @@ func (t *Transaction) applyAttempt(command *indexcmd.Command) (result indexcmd.C
 	}
 	// The check for conflicts then finds the changes that have followed the retry.
 	followsRetry := retryIndex != 0 && retryIndex < t.batch.knownIndex
+	if t.Format >= model.Format6 {
+		followsRetry = retryIndex != 0 && retryIndex <= min(t.batch.knownIndex, t.batch.index-1)
+	}
 	if followsRetry {
 		t.lowerKnownIndex(retryIndex)
+		t.batch.conflictsWithBatch = true
 	}
 	if laterIndex != 0 {
 		t.lowerKnownIndex(t.findBackdatingIndex(command.PutObject, laterIndex) - 1)
@@ -144,22 +149,25 @@ func (t *Transaction) findLaterChanges(command *indexcmd.Command) (retryIndex, l
 	}
 	isHeaderLate := body == nil || !body.IsHeaderOnTime
 	followsHeader := func(change rows.SignedChange) bool { return body != nil && change.Index > body.StartIndex }
+	fingerprints := slices.Compact([]uint32{attempt.Fingerprint, cmp.Or(command.FormerFingerprint, attempt.Fingerprint)})
 	considerRetry := func(change rows.SignedChange, minAge int64) {
 		mayFollow := followsHeader(change) || (isHeaderLate && t.batch.time-change.Time >= minAge)
-		isRetry := change.Index != 0 && change.Fingerprint == attempt.Fingerprint && mayFollow
+		isRetry := change.Index != 0 && slices.Contains(fingerprints, change.Fingerprint) && mayFollow
 		if isRetry && (retryIndex == 0 || change.Index < retryIndex) {
 			retryIndex = change.Index
 		}
 	}
-	own := rows.SignedChange{SignedAt: attempt.SignedAt, Fingerprint: attempt.Fingerprint}
 	previous, current := t.GetAttemptPeriods()
 	for period := previous; period <= current; period++ {
 		for _, scope := range lateness.Scopes {
 			if t.isUnchangedSince(rows.PeriodScope{Period: period, Scope: scope}, attempt.SignedAt) {
 				continue
 			}
-			// With an equal date, this request may have been signed almost a second later.
-			considerRetry(t.ReadSignedChange(period, scope, own), lateness.MinRetryAge+time.Second.Milliseconds())
+			for _, fingerprint := range fingerprints {
+				// With an equal date, this request may have been signed almost a second later.
+				own := rows.SignedChange{SignedAt: attempt.SignedAt, Fingerprint: fingerprint}
+				considerRetry(t.ReadSignedChange(period, scope, own), lateness.MinRetryAge+time.Second.Milliseconds())
+			}
 			for change := range t.ScanSignedChanges(period, scope, attempt.SignedAt) {
 				isLater := change.SignedAt > lateness.LastConcurrentDate && (isHeaderLate || followsHeader(change))
 				overtakesPut := command.PutObject != nil && followsHeader(change)

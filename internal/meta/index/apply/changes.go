@@ -2,6 +2,7 @@ package apply
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
@@ -29,9 +30,17 @@ func (t *Transaction) storeChanges() {
 	clear(t.batch.replacedIndexes)
 }
 
+// conflictsWithBatch reports whether the changes of the current batch count as changes after knownIndex.
+func (t *Transaction) conflictsWithBatch(knownIndex model.LogIndex) bool {
+	return t.batch.conflictsWithBatch && knownIndex < t.batch.index && t.Format >= model.Format6
+}
+
 // findChangeAfter returns the log index of a change to hash after knownIndex, or zero. If knownIndex
 // is older than rows.TableRecentChange, the change may belong to another hash of the slot.
 func (t *Transaction) findChangeAfter(hash rows.ChangeHash, knownIndex model.LogIndex) model.LogIndex {
+	if t.conflictsWithBatch(knownIndex) && slices.Contains(t.batch.changes, hash) {
+		return t.batch.index
+	}
 	slotIndex := t.changeIndexes[hash.GetSlot()]
 	if slotIndex <= knownIndex {
 		return 0

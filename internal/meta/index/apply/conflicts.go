@@ -83,6 +83,9 @@ func (t *Transaction) openKey(target indexcmd.ObjectKey, knownIndex model.LogInd
 		writtenIndex = 0 // Release 0.1.0 ignores a version that the batch has replaced.
 	}
 	changed := max(writtenIndex, t.findChangeAfter(rows.HashChange(target.Bucket, target.Key), knownIndex))
+	if isReplaced && t.conflictsWithBatch(knownIndex) {
+		changed = t.batch.index
+	}
 	if changed > knownIndex {
 		return keyState{}, model.Errorf(model.CodeConflict, "the key changed at log index %d, after the known index %d",
 			changed, knownIndex)

@@ -71,8 +71,8 @@ type batchScope struct {
 	position int
 	// knownIndex and deadlineIndex belong to the command that is being applied. See indexcmd.Batch.
 	knownIndex, deadlineIndex model.LogIndex
-	// ignoresQuota is that of the command that is being applied.
-	ignoresQuota bool
+	// ignoresQuota and conflictsWithBatch are those of the command that is being applied.
+	ignoresQuota, conflictsWithBatch bool
 	// clientTime is Batch.Time, and time the timestamp of the batch's records.
 	clientTime, time int64
 	// replacedIndexes has keyState.WrittenIndex for each key whose current version the batch has changed.
@@ -214,6 +214,7 @@ func (t *Transaction) applyCommands(index model.LogIndex, batch *indexcmd.Batch)
 			t.batch.deadlineIndex = deadlineIndex
 		}
 		t.batch.ignoresQuota = batch.Commands[i].IgnoresQuota
+		t.batch.conflictsWithBatch = batch.Commands[i].ConflictsWithBatch
 		result, err := t.applyAttempt(&batch.Commands[i])
 		if err != nil {
 			result = indexcmd.CommandResult{Error: model.ClassifyError(err)}
