@@ -88,7 +88,7 @@ The rule took the first address of `X-Forwarded-For` from any peer. A holder of 
 ## The three rules in full
 
 1. **The connection is closed.** The gateway drops the write. A client must therefore not half-close its connection. If the target changed while the connection was silent,
-   the gateway first [proves by a round trip](bugs/retransmitted-write.md) that it is open. Behind a proxy, that proves nothing about the client.
+   the gateway first [proves by a round trip](bugs/retransmitted-write.md) that it is open. Behind a proxy, it [waits for the close](bugs/retransmitted-write-behind-a-proxy.md) instead.
 2. **The store has delayed the write by more than 250 ms.** The write gets 503 if it would undo a request that arrived after those 250 ms and
    changed the same key, part or bucket setting, or deleted the bucket. The time in which the client is still sending does not count. A pause of the gateway counts,
    and so do the duration of a copy and the processing of an upload's last 80 MiB, which socket buffers can hold.
@@ -130,6 +130,10 @@ with seven clock offsets at ten phases of the second. The IDs and numbers of bot
 | The host's clock is 5 s fast. A proxy holds a PUT for 5 s, past the client's DELETE | A client on that host sends the DELETE. Then its SDK or NTP corrects the clock, and it sends the PUT | Commit. The live PUT and each of its retries would otherwise fail until the DELETE's date, for up to 15 minutes |
 | A proxy holds a PUT for 4 s, past the client's DELETE | The host's clock is 4 s slow. After a corrected DELETE, a new process sends an uncorrected PUT | Refuse. A corrected retry passes |
 | The first attempt of rclone arrives 1.6 s after its date, behind its retry and a delete | rclone uploads, deletes and uploads the same bytes, with a corrected date | Refuse. The SDKs that number their retries commit |
+| A client's kernel retransmits a write to a proxy after an outage, and the FIN behind it is lost again | Another client's change comes first, and then this one sends the write on its idle connection, with a slow clock or an old URL | Commit, after the time that a FIN takes |
+| A client sends a PUT with its own `X-Forwarded-For`, which is held past its DELETE with another address | The peer is a proxy, and forwards the DELETE of one host and then the PUT of another with a slow clock | Commit. Only `--trusted-proxy` says whether a peer is a proxy |
 | A proxy holds the body while the client deletes the key | One thread uploads slowly while another deletes | Order it before the delete if it can be backdated, and otherwise refuse |
+
+`TestAbandonedAndLiveWritesLookTheSame` builds the pairs of the fast clock and of the forwarded address from both histories, and compares what the gateway receives.
 
 The hope had been to delete the identical retry and its fingerprint, for one comparison of dates. That widens 1.25 s to 2.25 s for rclone and mc too, so it would admit writes that are refused now.

@@ -100,6 +100,9 @@ func Run(ctx context.Context, config Config) error {
 		_, _ = metaclient.CallLeader(ctx, metadata, wire.MethodReportSilentDomain, &wire.SilentDomainReport{Node: node})
 	})
 	heartbeats.Go(func() { blobs.KeepConnections(heartbeatCtx) })
+	heartbeats.Go(func() {
+		wait.Repeat(heartbeatCtx, readinessInterval, func() { s3Server.health.refreshReadiness() })
+	})
 	heartbeats.Go(func() { reportUsage(heartbeatCtx, limiter, metadata) })
 	heartbeats.Go(func() { rewriter.Run(heartbeatCtx, metadata, store, config.Logger) })
 	heartbeats.Go(func() {

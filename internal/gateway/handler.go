@@ -50,6 +50,9 @@ func (s *server) newConnectionContext(accepted net.Conn) context.Context {
 
 // ServeHTTP admits a request and passes it to the S3 handler.
 func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if s.health.isUnready.Load() && request.Header[proxy.ReadinessHeader] != nil {
+		panic(http.ErrAbortHandler)
+	}
 	// A health check skips admission, so that an overloaded gateway stays in its load balancer.
 	if s.health.matchesRequest(request) {
 		s.health.writeResponse(writer, request, s.isDraining.Load())
@@ -77,6 +80,10 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		gate, client = s.writeGate, socket.requester
 		write = proxy.Write{Writer: writer, Request: request, Socket: socket, Client: socket.requester}
 		s.confirmations.PrepareRefusal(write)
+		if request.Header[proxy.ConfirmUploadHeader] != nil {
+			s.nginxWriteCount.Add(1)
+			defer s.nginxWriteCount.Add(-1)
+		}
 		if request.TLS != nil && (request.ContentLength < 0 || request.ContentLength > maxSmallUploadSize) {
 			s.sockets.chargeRecordBuffer(socket)
 		}

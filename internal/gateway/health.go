@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"photostore/internal/gateway/proxy"
@@ -14,6 +15,8 @@ const (
 	healthPath = "/-/ready"
 	// healthCacheTime bounds the load that health checks, which skip admission, put on the cluster.
 	healthCacheTime = 100 * time.Millisecond
+	// readinessInterval separates the gateway's own checks, which stand in for those that nginx lacks.
+	readinessInterval = time.Second
 )
 
 // healthEndpoint answers a load balancer on the S3 port as /readyz does on the monitoring port.
@@ -24,7 +27,8 @@ type healthEndpoint struct {
 
 	mutex     sync.Mutex
 	checkedAt time.Time
-	isReady   bool
+	// isUnready is the result of the last check. It is read without the mutex, which a check holds for seconds.
+	isUnready atomic.Bool
 }
 
 func (h *healthEndpoint) matchesRequest(request *http.Request) bool {
@@ -36,10 +40,10 @@ func (h *healthEndpoint) refreshReadiness() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if time.Since(h.checkedAt) >= healthCacheTime {
-		h.isReady = h.checkReadiness() == nil
+		h.isUnready.Store(h.checkReadiness() != nil)
 		h.checkedAt = time.Now()
 	}
-	return h.isReady
+	return !h.isUnready.Load()
 }
 
 // writeResponse does not give the cause, which names internal addresses.

@@ -208,7 +208,26 @@ func TestStoppingGatewayIsNotSelected(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, status)
 }
 
-// drainDuringUpload returns when the listeners have closed. client has sent only the header of an upload.
+func TestUnreadyGatewayTakesOnlyRequestsThatHaveNoAlternative(t *testing.T) {
+	gateway := startServer(t, Config{}, func(http.ResponseWriter, *http.Request) {}, func(s *server) {
+		s.health.isVirtualHost = func(string) bool { return false }
+		s.health.checkReadiness = func() error { return io.ErrClosedPipe }
+	})
+	require.False(t, gateway.health.refreshReadiness())
+	for header, expected := range map[string]int{
+		"GET /-/ready HTTP/1.1\r\nHost: gateway\r\n" + proxy.SelectionHeader + ": 1\r\n": http.StatusNoContent,
+		"GET /photos/key HTTP/1.1\r\nHost: gateway\r\n":                                  http.StatusOK,
+	} {
+		client := gateway.sendText(t, header+proxy.ReadinessHeader+": 1\r\nConnection: close\r\n\r\n")
+		response, err := io.ReadAll(client)
+		require.NoError(t, err)
+		require.Empty(t, response)
+		status, _ := readResponse(t, gateway.sendText(t, header+"\r\n"))
+		require.Equal(t, expected, status)
+	}
+}
+
+// drainDuringUpload returns when the drain delay has passed. client has sent only the header of an upload.
 func drainDuringUpload(t *testing.T, options ...func(*server)) (_ *testServer, client net.Conn, _ <-chan error) {
 	entered, readErrors := make(chan struct{}), make(chan error, 1)
 	gateway := startServer(t, Config{}, func(_ http.ResponseWriter, request *http.Request) {
@@ -219,30 +238,39 @@ func drainDuringUpload(t *testing.T, options ...func(*server)) (_ *testServer, c
 	client = gateway.sendText(t, keptUploadHeader)
 	<-entered
 	go gateway.drain()
-	require.Eventually(t, func() bool {
-		probe, err := net.Dial("tcp", gateway.address)
-		return err != nil || probe.Close() != nil
-	}, waitTimeout, pollInterval)
+	require.Eventually(t, gateway.isDraining.Load, waitTimeout, pollInterval)
+	time.Sleep(gateway.config.DrainDelay + idleDrainDelay + 2*scanInterval)
 	return gateway, client, readErrors
 }
 
 // nginx may have held the header of such an upload after its client had left.
-func TestUploadThatOutlastsTheListenersNeedsAConfirmation(t *testing.T) {
+func TestUploadThatOutlastsTheDrainDelayNeedsAConfirmation(t *testing.T) {
 	_, client, readErrors := drainDuringUpload(t, func(s *server) { s.confirmations.Timeout = time.Millisecond })
 	writeText(t, client, "ab")
 	require.ErrorContains(t, <-readErrors, "did not confirm")
 }
 
-func TestDrainingGatewayTakesConfirmationsWithoutAListener(t *testing.T) {
-	gateway, client, readErrors := drainDuringUpload(t)
-	time.Sleep(idleDrainDelay + 2*scanInterval)
-	writeText(t, client, "ab")
-	confirmation := readRedirect(t, client)
-	successor, err := net.Listen("tcp", gateway.address)
-	require.NoError(t, err, "the port stays free, so no new upload is admitted")
-	defer successor.Close()
-	require.Equal(t, http.StatusOK, confirmTwice(t, client, confirmation))
-	require.NoError(t, <-readErrors)
+// nginx confirms on a new connection after a reload.
+func TestDrainingGatewayListensUntilItsLastConfirmation(t *testing.T) {
+	for name, isReloaded := range map[string]bool{"same connection": false, "new connection": true} {
+		t.Run(name, func(t *testing.T) {
+			gateway, client, readErrors := drainDuringUpload(t)
+			writeText(t, client, "ab")
+			var status int
+			if isReloaded {
+				confirmation := readRedirect(t, client)
+				require.NoError(t, client.Close())
+				status, _ = readResponse(t, gateway.sendText(t, confirmation))
+			} else {
+				status = confirmTwice(t, client, readRedirect(t, client))
+			}
+			require.Equal(t, http.StatusOK, status)
+			require.NoError(t, <-readErrors)
+			startedAt := time.Now()
+			gateway.drain()
+			require.Less(t, time.Since(startedAt), drainTimeout)
+		})
+	}
 }
 
 func TestClosedConnectionAwaitsNoConfirmation(t *testing.T) {

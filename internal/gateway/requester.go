@@ -31,6 +31,9 @@ type requester struct {
 	// to the TCP peer follows the request's end: a probe, or the confirmation by nginx, which its client never sees.
 	silentSince uptime
 	isProven    atomic.Bool
+	// clientLink is the zero value unless a proxy has described it. hasAwaitedClose is its isProven.
+	clientLink      proxy.ClientLink
+	hasAwaitedClose atomic.Bool
 	// The request's header arrived between earliestArrival and arrivedAt.
 	earliestArrival, arrivedAt uptime
 	// readMarks has the start of the read that passed each multiple of readMarkBytes.
@@ -59,6 +62,7 @@ func (s *server) newRequester(writer http.ResponseWriter, client *clientSocket, 
 		server: s, socket: client, writer: writer, silentSince: client.lastSentAt,
 		earliestArrival: client.receive.getSendingAt(), arrivedAt: s.clock.getUptime() - age,
 	}
+	created.clientLink = readClientLink(client.request.Header, time.Now().Add(created.earliestArrival-startedAt))
 	created.watchedSocket.Store(client)
 	created.isProven.Store(client.request.Header[proxy.ConfirmUploadHeader] != nil)
 	return created
@@ -91,12 +95,8 @@ func (r *requester) GetTiming() metaclient.RequestTiming {
 	if final := r.finalSendingAt.Load(); final != nil {
 		sendingAt = *final
 	}
-	var silence *metaclient.Silence
-	if sendingAt-r.silentSince > metaclient.MaxUndetectedDelay && !r.isProven.Load() {
-		silence = &metaclient.Silence{Start: origin.Add(r.silentSince), Probe: r.probeClient}
-	}
 	return metaclient.RequestTiming{
-		Silence:      silence,
+		Silence:      r.describeSilence(sendingAt),
 		ArrivedAt:    origin.Add(r.arrivedAt),
 		DelayStart:   origin.Add(max(sendingAt, uptime(r.sendingAt.Load()))),
 		SendingAt:    origin.Add(uptime(r.sendingAt.Load())),

@@ -66,6 +66,8 @@ type server struct {
 	isDraining            atomic.Bool
 	drainTimeout          time.Duration
 	confirmations         proxy.Confirmations
+	// nginxWriteCount counts the writes in progress that nginx confirms.
+	nginxWriteCount atomic.Int64
 
 	listeners []net.Listener
 	// certificates is nil without HTTPS.
@@ -146,6 +148,10 @@ func (s *server) drainConnections(httpServer *httpserver.Server) {
 	timeout := s.drainTimeout + canceledAnswerTimeout
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	// After a reload, nginx confirms a write on a new connection.
+	for s.nginxWriteCount.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(scanInterval)
+	}
 	s.closeListeners()
 	idleDeadline := time.Now().Add(idleDrainDelay)
 	for s.sockets.countSockets() > 0 && time.Now().Before(idleDeadline) {

@@ -15,9 +15,7 @@ A closed one answers with a reset. A write that nginx confirms is not probed, be
 it takes one more commit, one round trip and the peer's delayed ACK, which is 40 ms on Linux. All but [the round trip](distant-writer-starves.md) counts towards the 250 ms after which a concurrent change of the key refuses it.
 A client must read the status line to its end, and not with a single `recv`.
 
-**Limits.** The bug remains behind every proxy, the shipped nginx and HAProxy configurations included. A probe or a confirmation reaches only the proxy, which receives the client's FIN
-one round trip after the request. With an outage of 4 s and a round trip of 80 ms, 5 of 5 uploads were lost behind each, and 0 of 10 without a proxy. The scenario `retransmitted_delete_behind_proxy` shows it.
-
+A proxy answers the probe for its client, which needed [a further fix](retransmitted-write-behind-a-proxy.md).
 A change in the write's own batch needed [a further fix](late-write-in-one-batch.md).
 
 | Option | Outcome |

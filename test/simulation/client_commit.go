@@ -98,7 +98,7 @@ func (c *metaClient) sendBatch(batch *metaclient.CommitBatch) {
 	}
 	requests := make([]*mutation, len(built.Commands))
 	for position, command := range built.Commands {
-		command.IsBackdated, command.Attempt = false, nil // The core has set them.
+		command.IsBackdated, command.Attempt, command.FormerFingerprint = false, nil, 0 // The core has set them.
 		requests[position] = c.requests[command]
 	}
 	c.oracle.mutations[batchID{built.Session, built.Sequence}] = requests

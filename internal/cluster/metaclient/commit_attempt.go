@@ -21,6 +21,9 @@ const (
 	maxPromptLag = signingResolution + MaxUndetectedDelay
 )
 
+// IsOnTime reports whether a request that arrived lag after its date counts as sent at once, by a right clock.
+func IsOnTime(lag time.Duration) bool { return lag >= 0 && lag < maxPromptLag }
+
 // Signing describes a request that its client signed in order to send it at once.
 type Signing struct {
 	// Signer is a hash of the access key and the client's address.
@@ -93,7 +96,7 @@ func (c *Core) measureLateness(pending *Proposal, known *indexquery.State) (*ind
 	timing := &pending.timing
 	age := c.environment.ReadMonotonicClock().Sub(pending.arrivedAt)
 	headerLag := c.environment.ReadWallClock().Add(-age).Sub(timing.Signing.SignedAt)
-	isHeaderOnTime := headerLag >= 0 && headerLag < maxPromptLag
+	isHeaderOnTime := IsOnTime(headerLag)
 	// The arrival of later bytes does not show that the client still waits, because a proxy may have held them.
 	waitedUntil := selectLater(pending.arrivedAt, timing.SendingAt).Add(MaxUndetectedDelay)
 	endedAt := timing.DelayStart.Add(-timing.probeRoundTrip)

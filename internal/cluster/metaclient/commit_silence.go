@@ -15,7 +15,7 @@ import (
 // After a network outage, a kernel retransmits the request of a socket that is long closed, and sends the FIN only
 // a round trip later. The request may thus be as old as the gateway's last bytes on the connection. So its command
 // is first sent with the log index of that time. Only after a conflict does the gateway spend a round trip on the
-// proof that the socket is open, and then sends the command as any other.
+// proof that the socket is open, and then sends the command as any other. Behind a proxy, it waits for the FIN instead.
 //
 // Example: a client's DELETE is lost at 0 s, and it gives up at 1 s. Another host's PUT commits at 4 s, and the
 // DELETE arrives at 7 s. It conflicts with the PUT, the probe is answered by a reset, and the command is dropped.

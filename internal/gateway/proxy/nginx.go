@@ -20,8 +20,8 @@ import (
 //     client just afterwards. So the gateway redirects once more, which a request without a client never follows.
 //  3. The last confirmation gets the response to the write, and nginx closes its connection if the client leaves.
 //
-// nginx normally confirms on the connection of the write, so a confirmation needs neither a listener nor room
-// under the connection limit. It uses another one while it reloads, or if the write has "Connection: close".
+// nginx normally confirms on the connection of the write, so a confirmation needs no room under the
+// connection limit. It uses another one while it reloads, or if the write has "Connection: close".
 // One confirmation suffices on a new connection, since nginx checks its client while it connects.
 //
 // deploy/nginx/photostore.conf has the other side.
@@ -33,6 +33,9 @@ const (
 	StreamedBody = "streamed"
 	// SelectionHeader accompanies the health check with which nginx selects the gateway of one write.
 	SelectionHeader = "X-Photostore-Select-Gateway"
+	// ReadinessHeader marks a selection or a read that nginx can send elsewhere. A gateway that cannot reach the
+	// metadata group closes its connection without a response.
+	ReadinessHeader = "X-Photostore-Require-Ready"
 	// ConfirmationTimeout is also how long an abandoned upload keeps its memory.
 	ConfirmationTimeout = 10 * time.Second
 

@@ -202,6 +202,13 @@ func (s *Signature) parseHeader(authorization string, header http.Header) error 
 	return s.parseCredential(credential, CodeAuthorizationHeaderMalformed)
 }
 
+// ParseRequestTime returns the date of a request that is signed in its header. It verifies nothing.
+func ParseRequestTime(header http.Header) (time.Time, error) {
+	var signature Signature
+	err := signature.parseRequestTime(header)
+	return signature.signedAt, err
+}
+
 // parseRequestTime reads X-Amz-Date or, without it, Date.
 func (s *Signature) parseRequestTime(header http.Header) error {
 	text := getHeader(header, "X-Amz-Date")

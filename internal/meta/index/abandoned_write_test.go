@@ -36,6 +36,7 @@ func (c *matrixCase) queueAsOtherClient(command indexcmd.Command) {
 func TestRetransmittedWriteUndoesNoChangeOfItsBatch(t *testing.T) {
 	t.Parallel()
 	buildPut, buildDeletion := (*matrixCase).buildIdenticalPut, (*matrixCase).buildDeletion
+	buildOtherPut := func(c *matrixCase) indexcmd.Command { return c.buildPut(c.bucket, "other") }
 	for name, test := range map[string]struct {
 		buildChange, buildLateWrite func(*matrixCase) indexcmd.Command
 		needsProbe                  bool
@@ -43,7 +44,7 @@ func TestRetransmittedWriteUndoesNoChangeOfItsBatch(t *testing.T) {
 		"delete after a put": {buildPut, buildDeletion, true},
 		"put after a delete": {buildDeletion, buildPut, true},
 		"put after a put":    {buildPut, buildPut, true},
-		"another key":        {func(c *matrixCase) indexcmd.Command { return c.buildPut(c.bucket, "b") }, buildPut, false},
+		"another key":        {buildOtherPut, buildPut, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newUnnumberedCase(t, model.Format6)
@@ -67,7 +68,9 @@ func TestRetransmittedWriteUndoesNoChangeOfItsBatch(t *testing.T) {
 // A proxy holds the first attempt of a DELETE for 7 s. Its retry succeeds, and another client uploads the key.
 func TestHeldDeleteUndoesNoUploadAfterItsRetry(t *testing.T) {
 	t.Parallel()
-	upload := func(c *matrixCase) { require.Nil(c, c.commitRequest(c.buildIdenticalPut(), metaclient.RequestTiming{})) }
+	upload := func(c *matrixCase) {
+		require.Nil(c, c.commitRequest(c.buildIdenticalPut(), metaclient.RequestTiming{}))
+	}
 	for name, intervene := range map[string]func(*matrixCase){
 		"same bucket": upload,
 		"new bucket":  func(c *matrixCase) { c.recreateBucket(); upload(c) },

@@ -149,7 +149,10 @@ func (t *Transaction) findLaterChanges(command *indexcmd.Command) (retryIndex, l
 	}
 	isHeaderLate := body == nil || !body.IsHeaderOnTime
 	followsHeader := func(change rows.SignedChange) bool { return body != nil && change.Index > body.StartIndex }
-	fingerprints := slices.Compact([]uint32{attempt.Fingerprint, cmp.Or(command.FormerFingerprint, attempt.Fingerprint)})
+	fingerprints := []uint32{attempt.Fingerprint}
+	if command.FormerFingerprint != 0 {
+		fingerprints = append(fingerprints, command.FormerFingerprint)
+	}
 	considerRetry := func(change rows.SignedChange, minAge int64) {
 		mayFollow := followsHeader(change) || (isHeaderLate && t.batch.time-change.Time >= minAge)
 		isRetry := change.Index != 0 && slices.Contains(fingerprints, change.Fingerprint) && mayFollow

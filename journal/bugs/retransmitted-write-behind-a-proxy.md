@@ -1,0 +1,27 @@
+# A retransmitted write undid a later one behind a proxy
+
+**Found by** an independent test of [the probe of a silent connection](retransmitted-write.md).
+
+**Symptom.** A link dropped all packets for 4 s, in which clients gave up their DELETEs. Another host then uploaded the keys. Behind the shipped nginx and HAProxy configurations, 5 of 5 uploads were lost.
+
+**Cause.** The client's kernel retransmits the request alone, and sends the FIN after the ACK. The proxy forwarded the request at once, and answered the probe or the confirmation itself. The write had committed before the FIN arrived.
+
+**Fix.** Both configurations report how long the client's connection can have been idle, and its round trip. The gateway counts that time as silence, under the existing rule.
+After a conflict it waits for 60 ms and two round trips, which covers the proxy's delayed ACK and the FIN's way. The proxy passes the close on, and the write is dropped.
+With a round trip of 80 ms, 0 of 5 uploads were then lost behind each proxy. Without a delay on the link, nginx went from 5 of 5 to 0 of 5 too.
+
+HAProxy knows the idle time (`%Ti`). nginx knows only the connection's age, so the date of a request that is on time shortens it.
+
+**Cost.** A write whose target has changed during that time takes one more commit and that wait. Behind nginx, this includes most overwrites and deletes within a second of the key's last change, and most completions of a multipart upload.
+For a presigned write, or one with a wrong clock, it includes every change since nginx accepted the connection.
+The two round trips are added to the 250 ms of a write that is not delayed already, so that [a distant client can write a busy key](distant-writer-starves.md).
+
+**Limit.** If the FIN is lost again, the proxy receives [the same packets as from a client that waits](../attempt-rule.md#requests-that-look-the-same). Neither proxy sends its client a byte before the response's header is complete, so nothing can provoke a reset.
+
+| Option | Outcome |
+|---|---|
+| Wait before every write | Rejected on paper: an upload of a new key can undo nothing |
+| Wait only for one round trip | Rejected on paper: the proxy's kernel delays its ACK by 40 ms, even in a local network |
+| Replace HAProxy's pause marker by this wait | Not built: before format 6, a paused proxy's write would pass a later change of its own batch |
+
+**Tests.** `TestProxyReportsTheSilenceOfItsClient`, `TestProxiedWriteAfterASilenceWaitsForTheClose`, `TestWaitForTheCloseMovesNoDeadlineThatHasPassed` and `TestOnlyADateThatIsOnTimeShortensTheSilence`.
