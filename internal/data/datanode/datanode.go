@@ -262,6 +262,7 @@ func (n *node) serve(ctx context.Context, server *rpc.Server, listener net.Liste
 	server.Shutdown(drainCtx)
 	n.handlers.Wait()
 	background.Wait()
+	n.tail.saveStoppedCopy(n.meta.GetState().Format)
 	if err := n.reconciler.SaveCheckpoint(); err != nil {
 		n.logger.Warn("cannot save the progress of collection; the next start repeats it", "error", err)
 	}

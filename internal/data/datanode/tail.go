@@ -72,6 +72,8 @@ type tailServer struct {
 	file atomic.Pointer[tailFile]
 	// diskOptions describe a file on the data disk.
 	diskOptions logtail.Options
+	// hadStoppedCopy means that the start has found the result of saveStoppedCopy.
+	hadStoppedCopy bool
 	// evacuationRequests wakes evacuateFile.
 	evacuationRequests chan struct{}
 	// growthRequests wakes growFile, because commits wait for the pages that it allocates.
@@ -116,6 +118,9 @@ func (n *node) openTail(config *Config) (closeTail func() error, err error) {
 	n.tail = &tailServer{
 		node: n, diskOptions: options,
 		evacuationRequests: make(chan struct{}, 1), growthRequests: make(chan struct{}, 1),
+	}
+	if err := n.tail.resolveStoppedCopy(config.Log.Directory); err != nil {
+		n.logger.Error("cannot use or remove the copy of the tail file from the last stop", "error", err)
 	}
 	file, err := n.openTailFile(config.Log, options)
 	if err != nil {

@@ -218,3 +218,73 @@ func TestSalvageOfFramesEndsWhenAReadHangs(t *testing.T) {
 		require.EqualValues(t, 1, next.GetStatus().DroppedIndex)
 	})
 }
+
+// stopCleanly leaves the host stopped until restart.
+func (h *ssdHost) stopCleanly() {
+	h.tail.saveStoppedCopy(h.format)
+	h.stop()
+	h.stop = func() {}
+}
+
+func TestTailSurvivesTheReplacementOfItsSSDOnlyAfterACleanStop(t *testing.T) {
+	for name, test := range map[string]struct {
+		stop    func(*ssdHost)
+		keepsID bool
+	}{
+		"clean stop": {(*ssdHost).stopCleanly, true},
+		"start without the SSD": {func(h *ssdHost) {
+			h.stopCleanly()
+			h.failSSD()
+			h.restart()
+			h.stopCleanly()
+			h.injectError.Store(nil)
+		}, true},
+		"start without a leader": {func(h *ssdHost) {
+			h.stopCleanly()
+			h.restart()
+			h.format = 0
+			h.stopCleanly()
+		}, true},
+		"format 5": {func(h *ssdHost) {
+			h.format = model.Format5
+			h.stopCleanly()
+		}, false},
+		"crash after a clean stop": {func(h *ssdHost) {
+			h.stopCleanly()
+			h.restart()
+			require.NoError(h, h.seal(2))
+			h.stop()
+			h.stop = func() {}
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				h := startSSDHost(t)
+				former := h.tail.file.Load().GetStatus()
+				test.stop(h)
+				require.NoError(t, h.files.RemoveAll("/ssd"))
+				h.restart()
+				file := h.tail.file.Load()
+				require.True(t, file.isInLogDirectory)
+				require.Equal(t, test.keepsID, file.GetStatus().ID == former.ID)
+				require.Equal(t, test.keepsID, file.GetStatus().PromisedEpoch == former.PromisedEpoch)
+				require.False(t, h.tail.getDataDirectory().HasStoppedCopy())
+			})
+		})
+	}
+}
+
+func TestTailOnTheSSDOutranksTheCopyOfAnEarlierStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := startSSDHost(t)
+		h.stopCleanly()
+		_, err := vfs.Clone(h.files, h.files, "/data", "/snapshot")
+		require.NoError(t, err)
+		h.restart()
+		require.NoError(t, h.seal(2))
+		h.stopCleanly()
+		require.NoError(t, errors.Join(h.files.RemoveAll("/data"), h.files.Rename("/snapshot", "/data")))
+		h.restart()
+		require.EqualValues(t, 2, h.tail.file.Load().GetStatus().PromisedEpoch)
+	})
+}
