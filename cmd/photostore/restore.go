@@ -276,6 +276,6 @@ func (c *restoreCommand) reportLosses(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	_, err = printLosses(ctx, client, c.getReportOutput())
+	_, err = printLosses(ctx, client, client, c.getReportOutput())
 	return err
 }

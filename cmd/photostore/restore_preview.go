@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"photostore/internal/cluster/indexquery"
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
@@ -24,10 +26,26 @@ type lossReport struct {
 	VersionCount     int64          `json:"versions"`
 	LostCount        int            `json:"without_bytes"`
 	UnreachableNodes []string       `json:"unreachable_nodes"`
+	// SearchError is why the disks were not searched for the blobs that a version may have got after the backup.
+	SearchError string `json:"search_error,omitempty"`
 }
 
-// printLosses lists the versions of restored without bytes on output.
-func printLosses(ctx context.Context, restored fsck.Index, output *os.File) (report lossReport, err error) {
+// printLosses lists the versions of restored without bytes on output. cluster need not answer.
+func printLosses(
+	ctx context.Context, restored fsck.Index, cluster *metaclient.Client, output *os.File,
+) (report lossReport, err error) {
+	search := &salvage.ReplacementSearch{Cluster: cluster, Former: restored}
+	defer func() { err = errors.Join(err, search.Close()) }()
+	hasLaterBlobs := func(version fsck.LostVersion) bool {
+		if report.SearchError != "" {
+			return false
+		}
+		replacements, err := search.ListReplacements(ctx, version.Bucket, version.Object)
+		if err != nil {
+			report.SearchError = err.Error()
+		}
+		return len(replacements) > 0
+	}
 	isDropped, err := salvage.NewDropPredicate(ctx, restored)
 	if err != nil {
 		return report, err
@@ -38,7 +56,7 @@ func printLosses(ctx context.Context, restored fsck.Index, output *os.File) (rep
 		printProgress("looked for the bytes of %d versions", versionCount)
 	}, func(losses fsck.Losses) error {
 		for _, version := range losses.Versions {
-			if !isDropped(version.Object) {
+			if !isDropped(version.Object) || hasLaterBlobs(version) {
 				continue
 			}
 			report.LostCount++
@@ -53,6 +71,10 @@ func printLosses(ctx context.Context, restored fsck.Index, output *os.File) (rep
 	}
 	fmt.Fprintf(output, "%d of the %d versions in that state no longer have their bytes.\n",
 		report.LostCount, report.VersionCount)
+	if report.SearchError != "" {
+		fmt.Fprintf(output, "A re-encryption may have stored some of them again, which `finish-restore` would find. "+
+			"This command could not search for those: %s.\n", report.SearchError)
+	}
 	if len(report.UnreachableNodes) > 0 {
 		fmt.Fprintf(output, "These data nodes did not answer, and may still hold some: %s.\n",
 			strings.Join(report.UnreachableNodes, ", "))
@@ -92,7 +114,7 @@ func (c *restoreCommand) previewRestore(ctx context.Context, recoveryKey *archiv
 		if current, err := client.RefreshMap(ctx); err == nil {
 			local.placementMap = current
 		}
-		report, err = printLosses(ctx, local, c.getReportOutput())
+		report, err = printLosses(ctx, local, client, c.getReportOutput())
 		report.LogIndex = rebuilt.GetPosition().Index
 		return err
 	})

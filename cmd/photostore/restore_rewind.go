@@ -114,11 +114,13 @@ func (c *restoreCommand) applyFormerIndex(ctx context.Context, client *metaclien
 	}
 	listing, printProgress := bufio.NewWriter(c.getReportOutput()), newProgressPrinter()
 	var ids *model.IDCodec
+	search := &salvage.ReplacementSearch{Cluster: client}
 	options := rewind.Options{
 		UseFormer: func(use func(indexread.Index) error) error {
 			return source.UseIndex(ctx, index.Config{}, func(former *index.Index) error {
 				ids = model.NewIDCodec(former.GetState().IDKey)
-				return use(localIndex{index: former})
+				search.Former = localIndex{index: former}
+				return errors.Join(use(search.Former), search.Close())
 			})
 		},
 		CheckListedTime: func(isSelected func(indexcmd.ObjectKey) bool) error {
@@ -137,6 +139,9 @@ func (c *restoreCommand) applyFormerIndex(ctx context.Context, client *metaclien
 			_ = listing.Flush() // The last call returns the error again.
 			printProgress("%s", formatRewindCounts(report))
 		},
+	}
+	if source.Until.IsZero() {
+		options.SearchDisks = search.ListReplacements
 	}
 	report, err := rewind.Run(ctx, rewindCluster{client, newObjectStore(client)}, options)
 	if err != nil && report != nil && !c.DryRun {

@@ -8,6 +8,6 @@
 
 **Fix.** When blobs are missing, the command reads the archived log after the time, and follows each replacement of them. It sorts the replacements in temporary files, since a re-encryption covers every version.
 
-**Cost.** One more pass over the log, only if something is missing. `--revert` has no log, so it still knows only the backup's blobs.
+**Cost.** One more pass over the log, only if something is missing. `--revert` has no log, and [searches the disks](restore-calls-rewritten-version-lost.md).
 
 **Test.** `TestRestoreUntilFindsTheBlobsOfLaterReencryptions`.

@@ -42,7 +42,6 @@ var scenarios = []struct {
 	{name: "restart_after_loss_of_zone"},
 	{name: "restore_leaves_one_log_node"},
 	{name: "restore_without_write_quorum"},
-	{name: "rewritten_version_counts_as_lost"},
 	{name: "salvaged_bucket_lacks_deny"},
 	{name: "slow_host_expires_first_uploads"},
 	{name: "slow_zone_delays_uploads", runsAlone: true},

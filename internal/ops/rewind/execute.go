@@ -1,6 +1,7 @@
 package rewind
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,19 +113,12 @@ func (b *bucketRewinder) findReplacedSources(ctx context.Context, objects []*mod
 	if err != nil || !slices.ContainsFunc(sources, func(found source) bool { return found.err != nil }) {
 		return sources, err
 	}
-	if b.replacements == nil && b.replacementsErr == nil {
-		b.replacements, b.replacementsErr = loadReplacements(b.ScanLaterBatches)
-	}
 	var successors []*model.Object
 	var sourceIndexes []int
 	for index := range sources {
-		if found := &sources[index]; found.err != nil && b.replacementsErr != nil {
-			found.err = b.replacementsErr
-		} else if found.err != nil {
-			listed, err := b.replacements.listSuccessors(found.object)
-			if err != nil {
-				return nil, err
-			}
+		if found := &sources[index]; found.err != nil {
+			listed, err := b.listSuccessors(ctx, found.object)
+			found.err = cmp.Or(err, found.err)
 			successors = append(successors, listed...)
 			sourceIndexes = append(sourceIndexes, slices.Repeat([]int{index}, len(listed))...)
 		}
@@ -132,7 +126,11 @@ func (b *bucketRewinder) findReplacedSources(ctx context.Context, objects []*mod
 	if len(successors) == 0 {
 		return sources, nil
 	}
-	replaced, err := b.findReplacedSources(ctx, successors)
+	checkSuccessors := b.findReplacedSources
+	if b.SearchDisks != nil {
+		checkSuccessors = b.checkSources // The search has listed the successors of those too.
+	}
+	replaced, err := checkSuccessors(ctx, successors)
 	for position, found := range replaced {
 		// A version is lost only if each list of its blobs is.
 		if former := &sources[sourceIndexes[position]]; errors.Is(former.err, errBytesLost) || found.err == nil {
@@ -140,6 +138,21 @@ func (b *bucketRewinder) findReplacedSources(ctx context.Context, objects []*mod
 		}
 	}
 	return sources, err
+}
+
+// listSuccessors repeats the first error, since a search can take hours.
+func (b *bucketRewinder) listSuccessors(ctx context.Context, object *model.Object) (listed []*model.Object, _ error) {
+	if b.SearchDisks == nil && b.replacements == nil && b.replacementsErr == nil {
+		b.replacements, b.replacementsErr = loadReplacements(b.ScanLaterBatches)
+	}
+	switch {
+	case b.replacementsErr != nil:
+	case b.SearchDisks != nil:
+		listed, b.replacementsErr = b.SearchDisks(ctx, b.bucket.Name, object)
+	default:
+		listed, b.replacementsErr = b.replacements.listSuccessors(object)
+	}
+	return listed, b.replacementsErr
 }
 
 // checkSources returns a source for each of objects.

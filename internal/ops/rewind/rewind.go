@@ -96,6 +96,8 @@ type Options struct {
 	// ScanLaterBatches and CheckListedTime are those of archive.Source.
 	CheckListedTime  func(isSelected func(indexcmd.ObjectKey) bool) error
 	ScanLaterBatches func(visit func(*indexcmd.Batch) (continues bool)) error
+	// SearchDisks, unless nil, takes the place of the later log. It is salvage.ReplacementSearch.ListReplacements.
+	SearchDisks func(ctx context.Context, bucket string, version *model.Object) ([]*model.Object, error)
 	// Bucket, unless empty, and Prefix select the keys.
 	Bucket, Prefix string
 	IsDryRun       bool

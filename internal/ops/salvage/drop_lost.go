@@ -65,8 +65,8 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 		return nil, err
 	}
 	report, buckets, lostUploads := &DropReport{}, newBucketCache(index), map[model.UploadID]bool{}
-	replacements := &replacementSearch{index: index, options: options}
-	defer func() { err = errors.Join(err, replacements.close()) }()
+	replacements := &ReplacementSearch{Cluster: index, Former: index, WorkDirectory: options.WorkDirectory}
+	defer func() { err = errors.Join(err, replacements.Close()) }()
 	err = fsck.WalkLosses(ctx, index, options.OnProgress, func(losses fsck.Losses) error {
 		if report.RewrittenCount += int64(len(losses.Displaced)); !options.IsDryRun {
 			if err := rewriteVersions(ctx, buckets, losses.Displaced, options.ReplaceBlobs); err != nil {
@@ -74,7 +74,7 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 			}
 		}
 		if isRestoring {
-			lost, err := replacements.recoverVersions(ctx, losses.Versions)
+			lost, err := replacements.recoverVersions(ctx, losses.Versions, options)
 			if err != nil {
 				return err
 			}

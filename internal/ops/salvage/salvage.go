@@ -109,8 +109,8 @@ func newSalvager(index *metaclient.Client, options Options) *salvager {
 	return s
 }
 
-// findRecords scans the disks. The caller removes the table.
-func (s *salvager) findRecords(ctx context.Context) (*recordTable, error) {
+// findRecords scans the disks for the blobs that compared lacks. The caller removes the table.
+func (s *salvager) findRecords(ctx context.Context, compared indexread.Index) (*recordTable, error) {
 	if err := s.loadCluster(ctx); err != nil {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ func (s *salvager) findRecords(ctx context.Context) (*recordTable, error) {
 		return nil, err
 	}
 	s.checkListings(ctx)
-	if err := s.scanDisks(ctx, s.index, records); err != nil {
+	if err := s.scanDisks(ctx, compared, records); err != nil {
 		return nil, errors.Join(err, records.remove())
 	}
 	s.checkListings(ctx)
@@ -129,7 +129,7 @@ func (s *salvager) findRecords(ctx context.Context) (*recordTable, error) {
 // Run finds the uploads that the index lacks, and exports them if options.WriteVersion is set.
 func Run(ctx context.Context, index *metaclient.Client, options Options) (report *Report, err error) {
 	s := newSalvager(index, options)
-	records, err := s.findRecords(ctx)
+	records, err := s.findRecords(ctx, index)
 	if err != nil {
 		return nil, err
 	}
