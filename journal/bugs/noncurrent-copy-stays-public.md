@@ -13,7 +13,7 @@ the change closely, or if the source changed or destroyed a noncurrent version.
 
 **Test.** `TestHiddenVersionLeavesNoPublicCopy` in `test/mirror`.
 
-**Rejected.** Doing so after every upload, which would double the requests of the usual case. So an overwrite in a source without versioning leaves the former copy's ACL.
+**Rejected.** Doing so after every upload, which would double the requests of the usual case. [An overwrite](overwritten-copy-stays-public.md) needs it only between some buckets.
 
 **Corrections.** An independent test of this fix found two faults.
 

@@ -15,4 +15,7 @@ on, the size alone decides, because a multipart copy has another ETag. All other
 
 **Rejected.** Holding every delete behind every upload, with which a full destination never recovers.
 
-**What remains.** A task reads the key's present state. If the old name still has an earlier task, as for a change of its tags, that task can delete it before the upload is known.
+**Correction.** A task reads the key's present state. An earlier task of the old name, as for a change of its tags, therefore deleted it before the upload was known. A task that is not the delete's own now waits
+until the mirror has read the log up to its lookup, and then considers every queued upload. The test is `TestRenameAfterAPendingChangeKeepsTheOldName`.
+Such a delete, which includes an expiry, costs a HEAD and up to one poll of the log. It also waits for a later upload of the same content. Skipping the earlier task would not
+have been enough, because one page of the log merges the change and the delete into one task that precedes the upload.

@@ -14,4 +14,8 @@
 
 **Rejected.** A periodic scan, which takes several requests for every object and finds a restore only days later. A counter in an object of the bucket, which applications would see after a fail-over.
 
-**What remains.** The name of a deleted key is kept only in memory, because the queue must erase it. So a restore goes unnoticed if it reverts only deletes from before a restart of the mirror, or only tags.
+**Correction.** The first fix missed a restore that reverted only tags, or only deletes from before a restart of the mirror. The test is `TestRestoreThatRevertsOnlyTagsOrDeletesIsRepaired`.
+
+- Tags count once the mirror has read them back, so a store that alters the tags of an upload causes no scans.
+- The queue must erase the name of a deleted key, so it stores a CRC-32. After a restart, each check looks for those checksums in up to 32 pages of the destination's listing, until later changes
+  have replaced them and a whole pass has ended (`TestNamelessDeleteIsFoundBehindLaterUploadsAndManyPages`). A scan at each start would have missed a later restore.

@@ -53,6 +53,38 @@ func TestHiddenVersionLeavesNoPublicCopy(t *testing.T) {
 	}
 }
 
+func TestOverwriteLeavesNoPublicCopy(t *testing.T) {
+	s, _ := startSites(t, smallCluster)
+	bucket := s.source.CreateBucket("photos")
+	overwritePhoto := func(body string) {
+		_, err := bucket.Client.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: &bucket.Name, Key: new("photo"), Body: strings.NewReader(body),
+			ACL: types.ObjectCannedACLPublicRead,
+		})
+		require.NoError(t, err)
+		s.requireConvergence("photos")
+	}
+	s.startMirror("photos")
+	overwritePhoto("before versioning")
+	_, err := s.destination.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket:                  &bucket.Name,
+		VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	require.NoError(t, err)
+	overwritePhoto("second")
+	overwritePhoto("third")
+
+	copies, err := s.destination.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: &bucket.Name})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, len(copies.Versions), 3)
+	for _, copied := range copies.Versions {
+		acl, err := s.destination.GetObjectAcl(t.Context(),
+			&s3.GetObjectAclInput{Bucket: &bucket.Name, Key: copied.Key, VersionId: copied.VersionId})
+		require.NoError(t, err)
+		require.Equal(t, *copied.IsLatest, len(acl.Grants) > 1, "version %s", *copied.VersionId)
+	}
+}
+
 func TestTakedownPolicyAtTheDestinationBlocksNoChange(t *testing.T) {
 	s, _ := startSites(t, smallCluster)
 	bucket := s.source.CreateVersionedBucket("photos")

@@ -15,7 +15,8 @@ type ChangedKey struct {
 	BatchTime int64
 	// ChangesACL means that the command sets the ACL of an existing version.
 	ChangesACL bool
-	// MayHideVersion means that the command sets the tags or the ACL of a version, or destroys one by its ID.
+	// MayHideVersion means that the command sets the tags or the ACL of a version, or destroys one by its ID or
+	// by a lifecycle rule.
 	MayHideVersion bool
 }
 
@@ -42,8 +43,9 @@ func ListChangedKeys(entries []model.LogEntry) (keys []ChangedKey) {
 				mayHideVersion := command.UpdateObject != nil || (command.DeleteObject != nil && !isPlainDelete)
 				keys = append(keys, ChangedKey{key, isPlainDelete, batch.Time, changesACL, mayHideVersion})
 			} else if command.Maintenance != nil && command.Maintenance.ExpireVersion != nil {
-				keys = append(keys,
-					ChangedKey{ObjectKey: command.Maintenance.ExpireVersion.Target, BatchTime: batch.Time})
+				keys = append(keys, ChangedKey{
+					ObjectKey: command.Maintenance.ExpireVersion.Target, BatchTime: batch.Time, MayHideVersion: true,
+				})
 			}
 		}
 	}

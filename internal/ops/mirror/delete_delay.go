@@ -8,8 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"photostore/internal/base/codec"
-	"photostore/internal/base/wait"
-	"photostore/internal/cluster/changelog"
 	"photostore/internal/cluster/indexquery"
 )
 
@@ -23,20 +21,13 @@ func (s *keySync) checkDeletionDue(ctx context.Context, source *indexquery.State
 		return false, nil
 	}
 	// The log that is still unread may hold a newer upload and deletion of the key.
-	for {
-		stored, _ := s.queue.getState()
-		if !stored.followsHistory(source) {
-			return false, errOtherLineage
-		}
-		if stored.Position.Index >= source.Witness.Index {
-			delayedAt, err := s.queue.readDeletion(s.name)
-			s.delayedAt = max(delayedAt, stored.GapEndedAt)
-			return isDue(), err
-		}
-		if err := wait.Sleep(ctx, changelog.PollInterval); err != nil {
-			return false, err
-		}
+	stored, err := s.awaitLogPosition(ctx, source)
+	if err != nil {
+		return false, err
 	}
+	delayedAt, err := s.queue.readDeletion(s.name)
+	s.delayedAt = max(delayedAt, stored.GapEndedAt)
+	return isDue(), err
 }
 
 // readDeletion returns the value of the key's rowDeletion, or zero.

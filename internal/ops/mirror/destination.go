@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -47,6 +48,8 @@ type destination struct {
 	probePrefix string
 	probeCache  probeCache
 	creations   creationTable
+	// versionedBuckets has the results of mayHaveVersions.
+	versionedBuckets sync.Map
 	// queue keeps the passed probes across a restart.
 	queue *queue
 	// maxPutSize is the largest body of one request, in bytes.
@@ -201,6 +204,19 @@ func (d *destination) enableVersioning(ctx context.Context, name string) error {
 
 func (d *destination) listOneKey(ctx context.Context, bucket string) (keyPage, error) {
 	return d.listKeys(ctx, &s3.ListObjectsV2Input{Bucket: &bucket, MaxKeys: new(int32(1))})
+}
+
+// listKeysFrom starts at the first key if token is empty or has expired.
+func (d *destination) listKeysFrom(ctx context.Context, bucket, token string) (keyPage, error) {
+	input := &s3.ListObjectsV2Input{Bucket: &bucket}
+	if token != "" {
+		input.ContinuationToken = &token
+	}
+	page, err := d.listKeys(ctx, input)
+	if input.ContinuationToken = nil; getStatus(err) == http.StatusBadRequest {
+		return d.listKeys(ctx, input)
+	}
+	return page, err
 }
 
 // listKeys returns the first page that has a key. Its nextKey is a continuation token, because StartAfter skips keys

@@ -28,7 +28,7 @@
 //   - `K` (bucket and key): That a key with a slash has been copied.
 //   - `F` (digest of a key): The count of its retries.
 //   - `P` (digest of a destination and of a test of its keys): That the test has passed.
-//   - `W`: The keys that were last copied to a store that is no photostore.
+//   - `W`: The keys that were last copied to a store that is no photostore, and a CRC-32 of those last deleted there.
 //   - Any other byte, the lane (due time without `--delete-delay`, and sequence number (8 bytes each, big-endian)): A
 //     task.
 package mirror

@@ -175,6 +175,22 @@ func (m *mirror) followLog(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// awaitLogPosition returns once the queue has had a task for each change that source includes.
+func (m *mirror) awaitLogPosition(ctx context.Context, source *indexquery.State) (state, error) {
+	for {
+		stored, _ := m.queue.getState()
+		if !stored.followsHistory(source) {
+			return stored, errOtherLineage
+		}
+		if stored.Position.Index >= source.Witness.Index {
+			return stored, nil
+		}
+		if err := wait.Sleep(ctx, changelog.PollInterval); err != nil {
+			return stored, err
+		}
+	}
+}
+
 // followNewGroup reports whether the source has continued its log in another Raft group, as an exact restore does.
 // It keeps the position, which the next read verifies.
 func (m *mirror) followNewGroup(ctx context.Context) bool {

@@ -200,6 +200,8 @@ func (s *mockSites) RoundTrip(request *http.Request) (_ *http.Response, err erro
 		fmt.Fprint(response, "<Error><Code>NoSuchBucket</Code></Error>")
 	case query.Has("publicAccessBlock"), query.Has("policy"):
 		response.WriteHeader(http.StatusNotFound)
+	case query.Has("versioning"):
+		fmt.Fprint(response, "<VersioningConfiguration/>")
 	case !isObject:
 		s.writeListing(response, query.Get("prefix"))
 	case request.Method == http.MethodGet && (len(query) == 0 || query.Get("x-id") == "GetObject"):

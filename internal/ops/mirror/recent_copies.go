@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"time"
@@ -17,27 +18,42 @@ const (
 	// maxRecentCopies covers a targetCheckInterval. A check keeps checkedCopyCount, in case some keys change again.
 	maxRecentCopies  = 32
 	checkedCopyCount = 4
+	// maxSearchPageCount bounds the listings of findNamelessCopy in one check.
+	maxSearchPageCount = 32
 )
 
 // recentCopy is a key whose copy the mirror has made equal.
 type recentCopy struct {
+	// Key is not stored for a deleted key, because the queue must erase that name. See findNamelessCopy.
 	Key string `cbor:"1,keyasint"`
-	// Version is zero for a deleted key. Such an element is not stored, because the queue must erase that name.
-	Version  model.VersionID `cbor:"2,keyasint,omitempty"`
-	IsPublic bool            `cbor:"3,keyasint,omitempty"`
+	// Version is zero for a deleted key.
+	Version      model.VersionID `cbor:"2,keyasint,omitempty"`
+	IsPublic     bool            `cbor:"3,keyasint,omitempty"`
+	KeyChecksum  uint32          `cbor:"4,keyasint,omitempty"`
+	TagsChecksum uint32          `cbor:"5,keyasint,omitempty"`
+	// HasVerifiedTags means that the store has returned those tags, so it does not alter them.
+	HasVerifiedTags bool `cbor:"6,keyasint,omitempty"`
 	// intervalEnd is when the next key begins another element.
 	intervalEnd time.Time
 }
 
 func newRecentCopy(key string, object *model.Object) recentCopy {
-	if object == nil || object.IsDeleteMarker {
-		return recentCopy{Key: key}
+	c := recentCopy{Key: key, KeyChecksum: computeChecksum(key)}
+	if object != nil && !object.IsDeleteMarker {
+		c.Version, c.IsPublic = object.Version, object.Attributes.IsPublic
+		c.TagsChecksum = computeChecksum(encodeTags(convertTags(object)))
 	}
-	return recentCopy{Key: key, Version: object.Version, IsPublic: object.Attributes.IsPublic}
+	return c
 }
 
+func computeChecksum(text string) uint32 { return crc32.ChecksumIEEE([]byte(text)) }
+
+// isNameless reports whether an earlier process has deleted the key.
+func (c recentCopy) isNameless() bool { return c.Key == "" }
+
 func (c recentCopy) hasStateOf(other recentCopy) bool {
-	return c.Key == other.Key && c.Version == other.Version && c.IsPublic == other.IsPublic
+	return c.KeyChecksum == other.KeyChecksum && c.Version == other.Version && c.IsPublic == other.IsPublic &&
+		c.TagsChecksum == other.TagsChecksum
 }
 
 // editRecentCopies passes edit a copy of a source bucket's list, which is sorted by time, and stores the result.
@@ -46,14 +62,20 @@ func (u *update) editRecentCopies(bucket string, edit func([]recentCopy) []recen
 	q.recentCopies[bucket] = edit(slices.Clone(q.recentCopies[bucket]))
 	stored := maps.Clone(q.recentCopies)
 	for name, copies := range stored {
-		stored[name] = slices.DeleteFunc(slices.Clone(copies), func(c recentCopy) bool { return c.Version == 0 })
+		stored[name] = slices.Clone(copies)
+		for index := range copies {
+			if copies[index].Version == 0 {
+				stored[name][index].Key = ""
+			}
+		}
 	}
 	u.setRow([]byte{rowRecentCopies}, stored)
 }
 
 // recordRecentCopy replaces what is known of the key. isEqual means that the destination has s.sourceState.
 func (s *keySync) recordRecentCopy(u *update, isEqual bool) {
-	hasKey := func(c recentCopy) bool { return c.Key == s.name.Key }
+	keyChecksum := computeChecksum(s.name.Key)
+	hasKey := func(c recentCopy) bool { return c.KeyChecksum == keyChecksum }
 	isAdded := isEqual && u.queue.state.Buckets[s.name.Bucket].TargetLineage == ""
 	if !isAdded && !slices.ContainsFunc(u.queue.recentCopies[s.name.Bucket], hasKey) {
 		return
@@ -67,8 +89,20 @@ func (s *keySync) recordRecentCopy(u *update, isEqual bool) {
 		if last := len(copies) - 1; last >= 0 && time.Now().Before(copies[last].intervalEnd) {
 			added.intervalEnd, copies = copies[last].intervalEnd, copies[:last]
 		}
-		return append(copies[max(0, len(copies)+1-maxRecentCopies):], added)
+		return dropOldestCopies(append(copies, added))
 	})
+}
+
+// dropOldestCopies bounds the nameless elements separately, because their check can take much longer.
+func dropOldestCopies(copies []recentCopy) (kept []recentCopy) {
+	counts := map[bool]int{}
+	for _, c := range slices.Backward(copies) {
+		if counts[c.isNameless()]++; counts[c.isNameless()] <= maxRecentCopies {
+			kept = append(kept, c)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
 }
 
 func (q *queue) listRecentCopies(bucket string) []recentCopy {
@@ -78,23 +112,74 @@ func (q *queue) listRecentCopies(bucket string) []recentCopy {
 }
 
 // checkRecentCopies reports whether the destination has returned to an earlier state of a recent key.
-func (m *mirror) checkRecentCopies(ctx context.Context, source *model.Bucket) (isLost bool, err error) {
+func (m *mirror) checkRecentCopies(
+	ctx context.Context, source *model.Bucket, search *namelessSearch,
+) (isLost bool, err error) {
 	checked := m.queue.listRecentCopies(source.Name)
-	for _, expected := range checked {
+	for _, expected := range slices.DeleteFunc(slices.Clone(checked), recentCopy.isNameless) {
 		if isLost, err = m.isCopyReverted(ctx, source, expected); isLost || err != nil {
 			return isLost, err
 		}
 	}
-	if len(checked) <= checkedCopyCount {
+	outdated := slices.Clone(checked[:max(0, len(checked)-checkedCopyCount)])
+	if search.token == "" {
+		search.outdated = slices.Clone(outdated)
+	}
+	if isLost, err = m.findNamelessCopy(ctx, source, search); isLost || err != nil {
+		return isLost, err
+	}
+	if outdated = slices.DeleteFunc(outdated, recentCopy.isNameless); search.token == "" {
+		outdated = append(outdated, search.outdated...)
+	}
+	if len(outdated) == 0 {
 		return false, nil
 	}
 	return false, m.queue.updateTasks(func(u *update) {
 		u.editRecentCopies(source.Name, func(copies []recentCopy) []recentCopy {
 			return slices.DeleteFunc(copies, func(c recentCopy) bool {
-				return slices.ContainsFunc(checked[:len(checked)-checkedCopyCount], c.hasStateOf)
+				return slices.ContainsFunc(outdated, c.hasStateOf)
 			})
 		})
 	})
+}
+
+// namelessSearch is a pass over the destination's listing, which can span several checks.
+type namelessSearch struct {
+	// token is empty between two passes.
+	token string
+	// outdated has the elements that newer ones had followed when the pass began.
+	outdated []recentCopy
+}
+
+// findNamelessCopy continues search, and reports whether a listed key has the checksum of a nameless element.
+func (m *mirror) findNamelessCopy(ctx context.Context, source *model.Bucket, search *namelessSearch) (bool, error) {
+	checksums := map[uint32]bool{}
+	for _, c := range m.queue.listRecentCopies(source.Name) {
+		if c.isNameless() {
+			checksums[c.KeyChecksum] = true
+		}
+	}
+	if len(checksums) == 0 {
+		search.token = ""
+		return false, nil
+	}
+	for range maxSearchPageCount {
+		page, err := m.destination.listKeysFrom(ctx, m.Buckets[source.Name], search.token)
+		if err != nil {
+			return false, err
+		}
+		for _, key := range page.keys {
+			if checksums[computeChecksum(key)] {
+				if isReverted, err := m.isCopyReverted(ctx, source, newRecentCopy(key, nil)); isReverted || err != nil {
+					return isReverted, err
+				}
+			}
+		}
+		if search.token = page.nextKey; search.token == "" {
+			break
+		}
+	}
+	return false, nil
 }
 
 // isCopyReverted is false for a key that has changed at the source, because its task may be running. Other content
@@ -117,7 +202,8 @@ func (m *mirror) isCopyReverted(ctx context.Context, source *model.Bucket, expec
 		var copied copyState
 		found, copied, err = m.destination.compareObject(ctx, s.getTarget(), object)
 		isReverted = found.isMissing && !isExpiryDue(resolution.Bucket, object) ||
-			found.inContent && copied.precedesObject(object) || found.inACL && !expected.IsPublic
+			found.inContent && copied.precedesObject(object) || found.inACL && !expected.IsPublic ||
+			found.inTags && expected.HasVerifiedTags
 	}
 	if !isReverted || err != nil {
 		return false, err

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"sync"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
 
@@ -42,8 +44,8 @@ type pendingUploads struct {
 	cursor []byte
 	// uploads is in the order of the lane. Its first element is removed once its task is done.
 	uploads []pendingUpload
-	// lastRowKeys has the last of those tasks for each content.
-	lastRowKeys map[contentID][]byte
+	// rowKeys has those tasks for each content, in the same order.
+	rowKeys map[contentID][][]byte
 }
 
 type pendingUpload struct {
@@ -51,10 +53,14 @@ type pendingUpload struct {
 	rowKey  []byte
 }
 
-// requireNoPendingRename returns errAwaitsUpload if the key's copy has the content of an earlier, unfinished change.
-func (s *keySync) requireNoPendingRename(ctx context.Context) error {
-	if hasUploads, err := s.refreshPendingUploads(ctx, s.lastSequence); !hasUploads || err != nil {
-		return err
+// requireNoPendingRename returns errAwaitsUpload if the key's copy has the content of an unfinished change that may
+// precede the delete. source is the state in which the key is absent.
+func (s *keySync) requireNoPendingRename(ctx context.Context, source *indexquery.State) error {
+	endSequence := s.lastSequence
+	if s.endsWithDelete {
+		if hasUploads, err := s.refreshPendingUploads(ctx, endSequence); !hasUploads || err != nil {
+			return err
+		}
 	}
 	header, err := s.destination.headObject(ctx, s.getTarget())
 	size, _ := strconv.ParseInt(header.Get("Content-Length"), 10, 64)
@@ -64,17 +70,29 @@ func (s *keySync) requireNoPendingRename(ctx context.Context) error {
 		}
 		return err
 	}
+	// The task of an earlier change has found the key absent. The delete and its upload can be anywhere up to source.
+	if !s.endsWithDelete {
+		if _, err := s.awaitLogPosition(ctx, source); err != nil {
+			return err
+		}
+		_, counts := s.queue.getState()
+		endSequence = counts.LastSequence + 1
+		if _, err := s.refreshPendingUploads(ctx, endSequence); err != nil {
+			return err
+		}
+	}
 	s.pendingUploads.mutex.Lock()
-	rowKey := s.pendingUploads.lastRowKeys[newContentID(size, strings.Trim(header.Get("ETag"), `W/"`))]
+	rowKeys := s.pendingUploads.rowKeys[newContentID(size, strings.Trim(header.Get("ETag"), `W/"`))]
 	s.pendingUploads.mutex.Unlock()
-	if rowKey == nil {
-		return nil
+	for _, rowKey := range rowKeys {
+		if _, sequence := decodeTaskKey(rowKey); sequence >= endSequence {
+			break
+		}
+		if isPending, err := s.queue.hasTask(rowKey); isPending || err != nil {
+			return cmp.Or(err, errAwaitsUpload)
+		}
 	}
-	isPending, err := s.queue.hasTask(rowKey)
-	if _, sequence := decodeTaskKey(rowKey); isPending && sequence < s.lastSequence {
-		return errAwaitsUpload
-	}
-	return err
+	return nil
 }
 
 // refreshPendingUploads looks up each task before endSequence once.
@@ -89,12 +107,12 @@ func (m *mirror) refreshPendingUploads(ctx context.Context, endSequence uint64) 
 		} else if isPending {
 			break
 		}
-		if slices.Equal(p.lastRowKeys[first.content], first.rowKey) {
-			delete(p.lastRowKeys, first.content)
+		if p.rowKeys[first.content] = p.rowKeys[first.content][1:]; len(p.rowKeys[first.content]) == 0 {
+			delete(p.rowKeys, first.content)
 		}
 	}
 	if len(p.uploads) == 0 {
-		p.lastRowKeys = map[contentID][]byte{}
+		p.rowKeys = map[contentID][][]byte{}
 	}
 	for {
 		tasks, err := m.queue.peekChanges(p.cursor, renamePageSize)
@@ -128,7 +146,8 @@ func (m *mirror) addPendingUpload(ctx context.Context, change storedTask) error 
 	resolution, err := m.Index.Resolve(ctx, "", change.Name.Bucket, change.Name.Key, model.LatestVersion)
 	if object := resolution.Object; err == nil && object != nil && !object.IsDeleteMarker {
 		content := newContentID(object.Size, object.FormatETag())
-		p.uploads, p.lastRowKeys[content] = append(p.uploads, pendingUpload{content, change.rowKey}), change.rowKey
+		p.uploads = append(p.uploads, pendingUpload{content, change.rowKey})
+		p.rowKeys[content] = append(p.rowKeys[content], change.rowKey)
 	}
 	return err
 }

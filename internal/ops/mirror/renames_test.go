@@ -2,11 +2,13 @@ package mirror
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -43,5 +45,48 @@ func TestRenamedObjectKeepsANameAtAFullDestination(t *testing.T) {
 				require.Zero(t, s.report.FailedCount)
 			})
 		})
+	}
+}
+
+// checkRenameAtFullDestination renames an object while the destination refuses every PUT.
+func checkRenameAtFullDestination(t *testing.T, changeOldName func(*mockSites)) (violation error) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _, stop := startMockMirror(t, 0)
+		defer stop()
+		s.changeAndWait("old-name", "content")
+		s.runLocked(func() {
+			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+				switch {
+				case request.Method == http.MethodPut:
+					writer.WriteHeader(http.StatusInsufficientStorage)
+				case request.URL.Query().Has("tagging"):
+					fmt.Fprint(writer, "<Tagging><TagSet/></Tagging>")
+				default:
+					return false
+				}
+				return true
+			}
+		})
+		changeOldName(s)
+		s.changeSource("new-name", "content")
+		s.changeAndWait("old-name", "")
+		s.runLocked(func() {
+			if !maps.Equal(s.destination, map[string]string{"old-name": "content"}) {
+				violation = fmt.Errorf("the destination has %v, expected old-name", s.destination)
+			}
+		})
+	})
+	return violation
+}
+
+func TestRenameAfterAPendingChangeKeepsTheOldName(t *testing.T) {
+	t.Parallel()
+	for name, changeOldName := range map[string]func(*mockSites){
+		"no change":        func(*mockSites) {},
+		"refused tags":     func(s *mockSites) { s.changeTags("old-name") },
+		"refused upload":   func(s *mockSites) { s.changeAndWait("old-name", "content") },
+		"in the same page": func(s *mockSites) { s.changeSource("old-name", "content") },
+	} {
+		assert.NoError(t, checkRenameAtFullDestination(t, changeOldName), name)
 	}
 }

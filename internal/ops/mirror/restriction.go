@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
@@ -34,65 +33,6 @@ func (s *keySync) restrictStaleCopy(ctx context.Context) error {
 	return err
 }
 
-// restrictNoncurrentCopies makes the key's noncurrent versions at the destination private. The mirror cannot tell which
-// of them copies the version that the source has hidden, and a former download has revealed their IDs.
-func (s *keySync) restrictNoncurrentCopies(ctx context.Context) error {
-	stored, _ := s.queue.getState()
-	if stored.HoldReason != "" || s.SkipsACLs {
-		return nil
-	}
-	ctx, target := s.guardWrites(ctx, s.name.Bucket, stored), s.getTarget()
-	versions, err := s.destination.listNoncurrentVersions(ctx, target)
-	if isRefusal(err) && !isOverload(err) {
-		return nil // The store has no versions, or the access key has no right to them.
-	}
-	for index := 0; index < len(versions) && err == nil; index++ {
-		err = s.destination.restrictVersion(ctx, target, versions[index])
-	}
-	return err
-}
-
-func (d *destination) listNoncurrentVersions(ctx context.Context, target location) (versions []*string, _ error) {
-	const pageSize = 20 // The prefix also selects longer keys, which follow.
-	input := &s3.ListObjectVersionsInput{
-		Bucket: &target.bucket, Prefix: &target.key, MaxKeys: new(int32(pageSize)), EncodingType: types.EncodingTypeUrl,
-	}
-	for {
-		pageCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-		page, err := d.client.ListObjectVersions(pageCtx, input)
-		cancel()
-		if err != nil {
-			return nil, err
-		}
-		for _, version := range page.Versions {
-			if !aws.ToBool(version.IsLatest) && isListedKey(version.Key, page.EncodingType, target) {
-				versions = append(versions, version.VersionId)
-			}
-		}
-		if !aws.ToBool(page.IsTruncated) || !isListedKey(page.NextKeyMarker, page.EncodingType, target) ||
-			aws.ToString(page.NextVersionIdMarker) == aws.ToString(input.VersionIdMarker) {
-			return versions, nil
-		}
-		input.KeyMarker, input.VersionIdMarker = &target.key, page.NextVersionIdMarker
-	}
-}
-
-func (d *destination) restrictVersion(ctx context.Context, target location, version *string) error {
-	isPublic, _, err := d.readVersionACL(ctx, target, version)
-	if isPublic {
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		_, err = d.client.PutObjectAcl(ctx, &s3.PutObjectAclInput{
-			Bucket: &target.bucket, Key: &target.key, VersionId: version, ACL: types.ObjectCannedACLPrivate,
-		})
-	}
-	// The version has expired meanwhile. MinIO has no ACLs, ignores the version ID, and answers for the delete marker.
-	if code := getErrorCode(err); code == string(model.CodeNoSuchVersion) || code == string(model.CodeNoSuchKey) {
-		return nil
-	}
-	return err
-}
-
 // restrictDelayedCopy makes the copy of a deleted object private. If the destination's policy publishes it whatever its
 // ACL, a delete marker hides it at once, and the result is outcomeEqual. The destination still has the version then.
 func (s *keySync) restrictDelayedCopy(ctx context.Context) (outcome, error) {
@@ -103,7 +43,8 @@ func (s *keySync) restrictDelayedCopy(ctx context.Context) (outcome, error) {
 	if isPublished, err := s.destination.isPublishedByPolicy(ctx, s.getTarget()); !isPublished || err != nil {
 		return outcomeDeletionDelayed, errors.Join(aclErr, err)
 	}
-	if hasVersioning, err := s.destination.hasVersioning(ctx, s.getTarget().bucket); !hasVersioning {
+	status, err := s.destination.readVersioning(ctx, s.getTarget().bucket)
+	if status != types.BucketVersioningStatusEnabled {
 		return outcomeDeletionDelayed, errors.Join(errPublishedByPolicy, err)
 	}
 	if err := s.recordWrite(s.destination.deleteObject(ctx, s.getTarget())); err != nil {
@@ -156,9 +97,12 @@ func (d *destination) isPublishedByPolicy(ctx context.Context, target location) 
 	return err == nil, err
 }
 
-func (d *destination) hasVersioning(ctx context.Context, bucket string) (bool, error) {
+func (d *destination) readVersioning(ctx context.Context, bucket string) (types.BucketVersioningStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	output, err := d.client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &bucket})
-	return err == nil && output.Status == types.BucketVersioningStatusEnabled, err
+	if err != nil {
+		return "", err
+	}
+	return output.Status, nil
 }

@@ -130,6 +130,13 @@ func TestNoncurrentCopyIsRestrictedAlthoughTheMirrorLags(t *testing.T) {
 			s.changeSource("photo", "")
 			s.changeSource("photo", "second")
 		},
+		"expiry of a version": func(s *mockSites, _ *mirror) {
+			s.runLocked(func() {
+				s.appendCommand(indexcmd.Command{Maintenance: &indexcmd.Maintenance{
+					ExpireVersion: &indexcmd.ExpireVersion{Target: indexcmd.ObjectKey{Bucket: 1, Key: "photo"}},
+				}})
+			})
+		},
 		"task that an earlier sync has covered": func(s *mockSites, m *mirror) {
 			m.keys.recordSync(objectName{Bucket: "photos", Key: "photo"}, math.MaxUint64)
 			s.runLocked(func() {

@@ -2,12 +2,9 @@ package mirror
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/indexquery"
@@ -59,14 +56,7 @@ func (m *mirror) listScanPage(ctx context.Context, name string, cursor scanCurso
 	if cursor.Phase == phaseSource {
 		return m.listSourceKeys(ctx, name, cursor.After)
 	}
-	input := &s3.ListObjectsV2Input{Bucket: new(m.Buckets[name])}
-	if cursor.Token != "" {
-		input.ContinuationToken = &cursor.Token
-	}
-	page, err := m.destination.listKeys(ctx, input)
-	if input.ContinuationToken = nil; getStatus(err) == http.StatusBadRequest { // The token may have expired.
-		page, err = m.destination.listKeys(ctx, input)
-	}
+	page, err := m.destination.listKeysFrom(ctx, m.Buckets[name], cursor.Token)
 	page.keys = slices.DeleteFunc(page.keys,
 		func(key string) bool { return strings.Contains(key, m.destination.probePrefix) })
 	if getErrorCode(err) == string(model.CodeNoSuchBucket) && m.canSkipMissingTarget(ctx, name) {

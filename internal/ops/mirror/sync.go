@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"photostore/internal/base/wait"
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
 
@@ -72,6 +73,10 @@ type keySync struct {
 	changesACL bool
 	// mayHideVersion is task.MayHideVersion of any task. A delete in a source bucket without versioning sets it too.
 	mayHideVersion bool
+	// mayReplaceVersion means that the source's object may have overwritten a version that the source has not kept.
+	mayReplaceVersion bool
+	// isFirstCopy is task.IsFirstCopy of all tasks.
+	isFirstCopy bool
 	// mayKeepHiddenACL means that the last attempt has skipped resetACL, or ignored a refusal in it.
 	mayKeepHiddenACL bool
 	// existsAtSource is the result of the last attempt's lookup.
@@ -79,6 +84,8 @@ type keySync struct {
 	// sourceState is what that lookup has found, and lastSequence the highest sequence number of the tasks.
 	sourceState  recentCopy
 	lastSequence uint64
+	// endsWithDelete means that the task with lastSequence is for nothing but a delete of the key.
+	endsWithDelete bool
 	// isStaleCopyPrivate means that restrictStaleCopy has succeeded.
 	isStaleCopyPrivate bool
 	// hasUploadedDuringHold means that the last attempt has found no change to hold, and begun an upload.
@@ -97,10 +104,13 @@ type keySync struct {
 func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequence uint64) error {
 	s := keySync{mirror: m, name: tasks[0].Name, bytes: tasks[0].limits.bytes, ifAbsent: true, continuesDeletion: true}
 	s.overwrittenAfter, s.isOvertaking, s.mayBeEqual = math.MaxInt64, tasks[0].isOvertaking, tasks[0].isOvertaking
+	s.isFirstCopy = true
 	isNeeded, failureCount := false, 0
 	for _, loaded := range tasks {
 		s.mayHaveLateWrite = s.mayHaveLateWrite || loaded.wasInterrupted || loaded.MayHaveLateWrite
-		s.countsInLag, s.lastSequence = s.countsInLag || loaded.CountsInLag, max(s.lastSequence, loaded.sequence)
+		if s.countsInLag = s.countsInLag || loaded.CountsInLag; loaded.sequence > s.lastSequence {
+			s.lastSequence, s.endsWithDelete = loaded.sequence, loaded.IsPlainDelete || loaded.lane == laneDeletions
+		}
 		s.hasHeldTask = s.hasHeldTask || loaded.lane == laneHeld
 		s.mayContinueScan = s.mayContinueScan || loaded.lane == laneScan || loaded.lane == laneRetries
 		s.continuesDeletion = s.continuesDeletion && loaded.lane == laneDeletions
@@ -115,7 +125,7 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 				loaded.wasInterrupted || isCovered
 			s.changesACL = s.changesACL || loaded.ChangesACL || loaded.lane == laneHeld
 			s.mayHideVersion = s.mayHideVersion || loaded.MayHideVersion
-			s.ifAbsent = s.ifAbsent && loaded.IfAbsent
+			s.ifAbsent, s.isFirstCopy = s.ifAbsent && loaded.IfAbsent, s.isFirstCopy && loaded.IsFirstCopy
 			s.overwrittenAfter = min(s.overwrittenAfter, loaded.OverwrittenAfter)
 		}
 	}
@@ -208,7 +218,7 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 	for attempt := 1; ; attempt++ {
 		before, _ := s.queue.getState()
 		result, err := s.attemptSync(ctx)
-		if err == nil && s.mayHideVersion && (result == outcomeEqual || result == outcomeDeletionDelayed) {
+		if err == nil && (result == outcomeEqual || result == outcomeDeletionDelayed) {
 			err = s.restrictNoncurrentCopies(ctx)
 		}
 		after, _ := s.queue.getState()
@@ -331,8 +341,10 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 	}
 	exists, isHolding := resolution.Object != nil && !resolution.Object.IsDeleteMarker, stored.HoldReason != ""
 	s.existsAtSource, s.sourceState = exists, newRecentCopy(s.name.Key, resolution.Object)
-	s.mayHideVersion = s.mayHideVersion ||
-		!exists && (resolution.Bucket == nil || resolution.Bucket.Versioning != model.VersioningEnabled)
+	s.sourceState.HasVerifiedTags = exists // Every way to outcomeEqual but an upload reads the tags.
+	if s.mayDestroyVersion(resolution.Bucket) {
+		s.mayHideVersion, s.mayReplaceVersion = s.mayHideVersion || !exists, true
+	}
 	switch {
 	case s.delayedAt == 0 && (s.continuesDeletion || exists && s.ifAbsent):
 		return outcomeSkipped, nil
@@ -364,7 +376,7 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 			return s.restrictDelayedCopy(ctx)
 		}
 	}
-	return s.syncDeletion(ctx, isHolding)
+	return s.syncDeletion(ctx, resolution.State, isHolding)
 }
 
 func (s *keySync) getTarget() location { return location{s.Buckets[s.name.Bucket], s.name.Key} }
@@ -438,7 +450,7 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, stored *
 			return outcomeEqual, err
 		}
 	}
-	s.hasUploadedDuringHold = isHolding
+	s.hasUploadedDuringHold, s.sourceState.HasVerifiedTags = isHolding, false
 	upload := func() error {
 		if err := s.putObject(ctx, content); err != nil || !isForeign {
 			return err
@@ -451,7 +463,7 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, stored *
 	return outcomeEqual, upload()
 }
 
-func (s *keySync) syncDeletion(ctx context.Context, isHolding bool) (outcome, error) {
+func (s *keySync) syncDeletion(ctx context.Context, source *indexquery.State, isHolding bool) (outcome, error) {
 	// In a bucket with versioning, each needless delete would add a marker.
 	if (s.mayBeEqual || isHolding || s.isForeign()) && !s.mustSupersedeWrite(isHolding) {
 		if exists, err := s.findDeletedCopy(ctx); !exists || err != nil {
@@ -461,7 +473,7 @@ func (s *keySync) syncDeletion(ctx context.Context, isHolding bool) (outcome, er
 	if isHolding {
 		return s.holdChange("delete")
 	}
-	if err := s.requireNoPendingRename(ctx); err != nil {
+	if err := s.requireNoPendingRename(ctx, source); err != nil {
 		if errors.Is(err, errAwaitsUpload) && s.overloadedWorkerCount.Load() > 0 && !s.SkipsACLs {
 			_ = s.restrictStaleCopy(ctx) // The next attempt repeats it.
 		}

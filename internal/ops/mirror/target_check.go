@@ -27,9 +27,9 @@ type sample struct {
 // runTargetChecks copies a bucket again if its destination has been removed, emptied or restored, which no change
 // in the log would show.
 func (m *mirror) runTargetChecks(ctx context.Context) error {
-	samples := map[string]*sample{}
+	samples, searches := map[string]*sample{}, map[string]*namelessSearch{}
 	for name := range m.Buckets {
-		samples[name] = &sample{}
+		samples[name], searches[name] = &sample{}, &namelessSearch{}
 	}
 	for {
 		sources, _, err := m.readBuckets(ctx)
@@ -42,7 +42,7 @@ func (m *mirror) runTargetChecks(ctx context.Context) error {
 				err = nil // repairTarget handles a missing bucket, and reports a refused access key.
 			}
 			if source := sources[name]; source != nil {
-				err = cmp.Or(err, m.repairTarget(ctx, source, samples[name]))
+				err = cmp.Or(err, m.repairTarget(ctx, source, samples[name], searches[name]))
 			}
 			if err != nil && ctx.Err() == nil {
 				m.recordFailure(fmt.Errorf("check the destination bucket %s: %w", m.Buckets[name], err))
@@ -59,12 +59,14 @@ func (m *mirror) runTargetChecks(ctx context.Context) error {
 	}
 }
 
-func (m *mirror) repairTarget(ctx context.Context, source *model.Bucket, previous *sample) error {
+func (m *mirror) repairTarget(
+	ctx context.Context, source *model.Bucket, previous *sample, search *namelessSearch,
+) error {
 	setNeedsCreation := func(s *state, needsCreation bool) {
 		s.editBucket(source.Name, func(bucket *bucketState) { bucket.NeedsCreation = needsCreation })
 	}
 	if stored, _ := m.queue.getState(); !stored.Buckets[source.Name].NeedsCreation {
-		if isLost, err := m.checkTarget(ctx, source, previous); !isLost {
+		if isLost, err := m.checkTarget(ctx, source, previous, search); !isLost {
 			return err
 		}
 		m.Logger.Warn("the destination has lost mirrored objects, so the mirror compares every key again",
@@ -86,7 +88,9 @@ func (m *mirror) repairTarget(ctx context.Context, source *model.Bucket, previou
 
 // checkTarget reports whether the destination lacks the bucket, a recent change, or an object of previous although the
 // mirror has sent every change up to it. It replaces a sample that it has checked.
-func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous *sample) (isLost bool, err error) {
+func (m *mirror) checkTarget(
+	ctx context.Context, source *model.Bucket, previous *sample, search *namelessSearch,
+) (isLost bool, err error) {
 	_, err = m.destination.listOneKey(ctx, m.Buckets[source.Name])
 	if getErrorCode(err) == string(model.CodeNoSuchBucket) {
 		return true, nil
@@ -101,7 +105,7 @@ func (m *mirror) checkTarget(ctx context.Context, source *model.Bucket, previous
 		*previous = sample{}
 		return false, nil
 	}
-	if isLost, err := m.checkRecentCopies(ctx, source); isLost || err != nil {
+	if isLost, err := m.checkRecentCopies(ctx, source, search); isLost || err != nil {
 		return isLost, err
 	}
 	if len(previous.objects) > 0 && report.CurrentAt <= previous.readAt {

@@ -49,5 +49,6 @@ func (c guardedClient) Do(request *http.Request) (*http.Response, error) {
 	if err := checkResponse(request, response); err != nil {
 		return nil, errors.Join(err, response.Body.Close())
 	}
+	recordVersionID(request.Context(), response)
 	return response, nil
 }

@@ -1,0 +1,115 @@
+package mirror
+
+import (
+	"context"
+	"iter"
+	"net/http"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"photostore/internal/cluster/model"
+)
+
+// mayDestroyVersion reports whether an overwrite or a delete of the tasks may have destroyed a version in source.
+func (s *keySync) mayDestroyVersion(source *model.Bucket) bool {
+	return source == nil || source.Versioning != model.VersioningEnabled ||
+		!s.isFirstCopy && source.VersionedAt != 0 && source.VersionedAt >= s.overwrittenAfter
+}
+
+// restrictNoncurrentCopies makes the key's noncurrent versions at the destination private. The mirror cannot tell which
+// of them copies the version that the source has hidden, and a former download has revealed their IDs.
+//
+// After a plain overwrite it stops at the first private version, since the earlier overwrites have covered the rest.
+func (s *keySync) restrictNoncurrentCopies(ctx context.Context) error {
+	stored, _ := s.queue.getState()
+	if stored.HoldReason != "" || s.SkipsACLs || !s.mayHideVersion && !s.mayReplaceVersion {
+		return nil
+	}
+	ctx, target := s.guardWrites(ctx, s.name.Bucket, stored), s.getTarget()
+	if !s.mayHideVersion {
+		if mayHaveVersions, err := s.destination.mayHaveVersions(ctx, target.bucket); !mayHaveVersions {
+			return err
+		}
+	}
+	for version, err := range s.destination.listNoncurrentVersions(ctx, target) {
+		if isRefusal(err) && !isOverload(err) {
+			return nil // The store has no versions, or the access key has no right to them.
+		} else if err != nil {
+			return err
+		}
+		wasPublic, err := s.destination.restrictVersion(ctx, target, version)
+		if err != nil || !wasPublic && !s.mayHideVersion && !s.mayBeEqual {
+			return err
+		}
+	}
+	return nil
+}
+
+// mayHaveVersions asks once for each bucket. If versioning begins later, recordVersionID notices that.
+func (d *destination) mayHaveVersions(ctx context.Context, bucket string) (bool, error) {
+	hasVersions, isKnown := d.versionedBuckets.Load(bucket)
+	if !isKnown {
+		status, err := d.readVersioning(ctx, bucket)
+		if err != nil && (!isRefusal(err) || isOverload(err)) {
+			return false, err
+		}
+		hasVersions, _ = d.versionedBuckets.LoadOrStore(bucket, status != "")
+	}
+	return hasVersions.(bool), nil
+}
+
+// recordVersionID takes each response of the destination.
+func recordVersionID(ctx context.Context, response *http.Response) {
+	s, isForKey := ctx.Value(keySyncKey{}).(*keySync)
+	if id := response.Header.Get("X-Amz-Version-Id"); isForKey && id != "" && id != "null" {
+		s.destination.versionedBuckets.Store(s.getTarget().bucket, true)
+	}
+}
+
+// listNoncurrentVersions yields the newest version first. An error ends the sequence.
+func (d *destination) listNoncurrentVersions(ctx context.Context, target location) iter.Seq2[*string, error] {
+	const pageSize = 20 // The prefix also selects longer keys, which follow.
+	return func(yield func(*string, error) bool) {
+		input := &s3.ListObjectVersionsInput{
+			Bucket: &target.bucket, Prefix: &target.key, MaxKeys: new(int32(pageSize)),
+			EncodingType: types.EncodingTypeUrl,
+		}
+		for {
+			pageCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+			page, err := d.client.ListObjectVersions(pageCtx, input)
+			if cancel(); err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, version := range page.Versions {
+				isNoncurrent := !aws.ToBool(version.IsLatest) && isListedKey(version.Key, page.EncodingType, target)
+				if isNoncurrent && !yield(version.VersionId, nil) {
+					return
+				}
+			}
+			if !aws.ToBool(page.IsTruncated) || !isListedKey(page.NextKeyMarker, page.EncodingType, target) ||
+				aws.ToString(page.NextVersionIdMarker) == aws.ToString(input.VersionIdMarker) {
+				return
+			}
+			input.KeyMarker, input.VersionIdMarker = &target.key, page.NextVersionIdMarker
+		}
+	}
+}
+
+func (d *destination) restrictVersion(ctx context.Context, target location, version *string) (wasPublic bool, _ error) {
+	wasPublic, _, err := d.readVersionACL(ctx, target, version)
+	if wasPublic {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		_, err = d.client.PutObjectAcl(ctx, &s3.PutObjectAclInput{
+			Bucket: &target.bucket, Key: &target.key, VersionId: version, ACL: types.ObjectCannedACLPrivate,
+		})
+	}
+	// The version has expired meanwhile. MinIO has no ACLs, ignores the version ID, and answers for the delete marker.
+	if code := getErrorCode(err); code == string(model.CodeNoSuchVersion) || code == string(model.CodeNoSuchKey) {
+		return wasPublic, nil
+	}
+	return wasPublic, err
+}
