@@ -116,7 +116,8 @@ func (f *fixture) addCheckpoint() {
 	position, err := f.index.Checkpoint(filepath.Join(directory, "index"))
 	require.NoError(f.t, err)
 	manifest := checkpoint.Backup{
-		Version: 1, CreatedAt: getTestTime(1000 * f.second), Index: position.Index, Record: position.Record,
+		Version: 1, CreatedAt: getTestTime(1000 * f.second), HostTime: getTestTime(1000 * f.second),
+		Index: position.Index, Record: position.Record,
 	}
 	paths, err := filepath.Glob(filepath.Join(directory, "index", "*"))
 	require.NoError(f.t, err)

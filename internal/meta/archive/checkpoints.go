@@ -57,11 +57,12 @@ func (f *follower) getCheckpointAge() time.Duration {
 }
 
 // retentionCutoff is the start of the retention period by two clocks. A checkpoint precedes it only if both agree,
-// so one clock that is wrong now, or was wrong when the checkpoint was written, removes nothing.
+// so one clock that is wrong now, or was wrong when the checkpoint was written, removes nothing. A checkpoint
+// with a single date never precedes it, and expires when a later one does.
 type retentionCutoff struct{ clusterTime, hostTime time.Time }
 
 func (c retentionCutoff) hasPassed(stored storedCheckpoint) bool {
-	return !stored.createdAt.After(c.clusterTime) && !stored.hostTime.After(c.hostTime)
+	return !stored.hostTime.IsZero() && !stored.createdAt.After(c.clusterTime) && !stored.hostTime.After(c.hostTime)
 }
 
 func (f *follower) applyRetention(ctx context.Context) {

@@ -138,12 +138,12 @@ type storedCheckpoint struct {
 	index     uint64
 	// createdAt precedes the checkpoint, which has every write that was acknowledged by then.
 	createdAt time.Time
-	// hostTime is the archive's own clock at createdAt.
+	// hostTime is the archive's own clock at createdAt. It is zero before release 0.6.0, when that clock gave createdAt.
 	hostTime time.Time
 }
 
 func newStoredCheckpoint(directory string, index uint64, manifest *checkpoint.Backup) storedCheckpoint {
-	return storedCheckpoint{directory, index, manifest.CreatedAt, cmp.Or(manifest.HostTime, manifest.CreatedAt)}
+	return storedCheckpoint{directory, index, manifest.CreatedAt, manifest.HostTime}
 }
 
 type damagedCheckpoint struct {
