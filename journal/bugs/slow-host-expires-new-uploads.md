@@ -22,8 +22,7 @@ Transitions use the same ages. Object Lock was not affected, because a retention
 **Options that failed.** Dating a disputed write by the later reading lets one fast clock date all later writes in the future. Refusing every write during a dispute makes one
 unnoticed wrong clock and one crash an outage. A limit for every log entry covered the uploads just before each ordinary stop, and made them late.
 
-**Still open.** An independent test of this fix showed that the uploads of up to 2 s between a suspension and that reading get no limit. The index cannot tell them from uploads just before a stop or
-a forward step of all clocks, which is the last of the options above. A limit that depends on whether a voter disagrees at the next reading has not been tried.
+The uploads between a suspension and that reading needed [another fix](first-uploads-after-a-suspension-expire.md).
 
 **Cost.** A start with one node down and another more than 15 minutes wrong refuses writes. Lifecycle rules pause during such a dispute. A disputed version expires late by
 the cluster's later stops. The limits need format 6.

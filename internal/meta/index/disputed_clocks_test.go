@@ -53,6 +53,28 @@ func TestUploadThatASlowClockDatedLivesForItsWholePeriod(t *testing.T) {
 	require.Zero(t, f.countVersions(bucket, "photo"))
 }
 
+func TestReadingLimitsTheAgeOfTheUploadsThatItDisputes(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	bucket := f.createExpiringBucket(7)
+	f.requireCommit(f.buildPut(bucket, "earlier"))
+	f.advanceTime(2*time.Second, time.Second)
+	disputedTime := f.requireCommit(f.buildPut(bucket, "photo")).ModifiedAt
+	f.elapsed, f.now = f.elapsed+time.Minute, f.now.Add(10*day)
+	for _, command := range f.planner.Plan(f.elapsed, f.now) {
+		if command.Maintenance.AdvanceClock != nil {
+			command.Maintenance.DisputedTime = disputedTime
+		}
+		f.requireCommit(command)
+	}
+	f.requireCommit(f.buildPut(bucket, "other"))
+	f.advanceTime(6*day, day/2)
+	require.Zero(t, f.countVersions(bucket, "earlier"))
+	require.Equal(t, 1, f.countVersions(bucket, "photo"))
+	f.advanceTime(2*day+time.Hour, day/2)
+	require.Zero(t, f.countVersions(bucket, "photo"))
+}
+
 func TestAgeLimitEndsWhenTheOtherClockProvesWrong(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)

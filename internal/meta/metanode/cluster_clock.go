@@ -43,8 +43,11 @@ type clockPoll struct {
 
 // describeReadings completes the step that advances the clock to bounds.Earliest. The group may have gained a voter
 // since the poll, whose clock the bounds lack.
-func (p clockPoll) describeReadings(step *indexcmd.Maintenance) {
+func (p clockPoll) describeReadings(step *indexcmd.Maintenance, dispute clustertime.Dispute) {
 	step.LatestWallTime, step.HasSingleClock = p.bounds.Latest.UnixMilli(), p.voterCount == 1
+	if !dispute.First.IsZero() {
+		step.DisputedTime = dispute.First.UnixMilli()
+	}
 }
 
 // monotonicOrigin is the origin of clustertime.Readings.Monotonic.
@@ -71,11 +74,34 @@ func (c *clusterClock) readMembers(now time.Time) clustertime.Bounds { return c.
 // recordPoll carries the voters' last agreement forward, so that one wrong clock stops no write after an election.
 func (c *clusterClock) recordPoll(poll clockPoll) {
 	var reference time.Time
-	if previous := c.lastPoll.Load(); previous != nil && previous.isAgreed {
+	previous := c.lastPoll.Load()
+	if previous != nil && previous.isAgreed {
 		reference = previous.narrowed.Earliest.Add(poll.startedAt.Sub(previous.startedAt))
 	}
 	poll.narrowed, poll.isAgreed = poll.bounds.Narrow(reference)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// This host's clock has missed a jump of the members' clocks, so readPoll has continued the previous poll past it.
+	if previous != nil && poll.measureLead()-previous.measureLead() > model.MaxUnconfirmedClockStep {
+		c.stamper.DisputeStampsSince(previous.startedAt.Sub(monotonicOrigin))
+	}
 	c.lastPoll.Store(&poll)
+}
+
+// measureLead returns how far the members' clocks are ahead of this host's.
+func (p clockPoll) measureLead() time.Duration { return p.bounds.Latest.Sub(p.startedAt.Round(0)) }
+
+// readDisputedPoll returns readPoll, and the dispute that a reading from it must report.
+func (c *clusterClock) readDisputedPoll() (clockPoll, clustertime.Dispute) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.readPoll(time.Now()), c.stamper.GetDispute()
+}
+
+func (c *clusterClock) endDispute(reported clustertime.Dispute) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stamper.EndDispute(reported)
 }
 
 // pollVoters keeps the previous result if no majority answers.

@@ -2,6 +2,7 @@ package metanode
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -73,20 +74,26 @@ func (n *leaderTerm) runMaintenance(ctx context.Context) {
 	start := time.Now()
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		n.lifecycle.exchange(planner)
-		poll := n.clock.readPoll(time.Now())
+		poll, dispute := n.clock.readDisputedPoll()
 		if poll.bounds.IsZero() {
 			return clockRetryInterval
 		}
-		planner.LatestWallTime = poll.bounds.Latest.UnixMilli()
+		if planner.LatestWallTime = poll.bounds.Latest.UnixMilli(); !dispute.First.IsZero() {
+			planner.LatestWallTime = math.MaxInt64 // Lifecycle rules pause until the index knows of the dispute.
+		}
 		commands := append(planner.Plan(time.Since(start), poll.bounds.Earliest), n.planIDKey()...)
-		if position := slices.IndexFunc(commands, isClockAdvance); position >= 0 {
-			poll.describeReadings(commands[position].Maintenance)
+		position := slices.IndexFunc(commands, isClockAdvance)
+		if position >= 0 {
+			poll.describeReadings(commands[position].Maintenance, dispute)
 		}
 		if update := n.planIndexFull(time.Since(start)); update != nil {
 			commands = append(commands, indexcmd.Command{UpdateSettings: update})
 		}
 		if len(commands) > 0 {
 			if n.commitMaintenance(ctx, commands) {
+				if position >= 0 {
+					n.clock.endDispute(dispute)
+				}
 				return 0
 			}
 			planner.DiscardLifecycleScan()

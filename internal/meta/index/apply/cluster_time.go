@@ -49,6 +49,9 @@ func (t *Transaction) advanceAgeLimits(step *indexcmd.Maintenance, elapsed int64
 	if t.SingleClock != nil && !step.HasSingleClock {
 		t.AgeLimits = t.AgeLimits.AddSingleClock(t.SingleClock, t.Time)
 	}
+	if step.DisputedTime != 0 {
+		t.AgeLimits = t.AgeLimits.AddTimestamp(step.DisputedTime)
+	}
 	t.AgeLimits = t.AgeLimits.AddUptime(elapsed, max(step.AdvanceClock.WallTime, step.LatestWallTime))
 }
 
