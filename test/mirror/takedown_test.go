@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"errors"
+	"io"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
@@ -83,6 +85,69 @@ func TestOverwriteLeavesNoPublicCopy(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, *copied.IsLatest, len(acl.Grants) > 1, "version %s", *copied.VersionId)
 	}
+}
+
+func TestDelayedCopyUnderAPublicPolicyWaitsInAnUpload(t *testing.T) {
+	s, _ := startSites(t, smallCluster)
+	bucket, ctx := s.source.CreateBucket("photos"), t.Context()
+	bodies := map[string]string{"a b+c": "content", "a b+c/longer": "other", "empty": "", "returned": "first"}
+	putObject := func(key, body string) {
+		_, err := bucket.Client.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: &bucket.Name, Key: &key, Body: strings.NewReader(body), ContentType: new("image/jpeg"),
+			Tagging: new("album=summer"),
+		})
+		require.NoError(t, err)
+	}
+	listUploads := func() map[string]*string {
+		page, err := s.destination.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: &bucket.Name})
+		require.NoError(t, err)
+		uploadIDs := map[string]*string{}
+		for _, upload := range page.Uploads {
+			uploadIDs[*upload.Key] = upload.UploadId
+		}
+		return uploadIDs
+	}
+	for key, body := range bodies {
+		putObject(key, body)
+	}
+	s.startMirror("photos", "--delete-delay=24h")
+	s.requireConvergence("photos")
+	_, err := s.destination.PutBucketPolicy(ctx, &s3.PutBucketPolicyInput{Bucket: &bucket.Name, Policy: new(
+		`{"Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject",
+			"Resource": "arn:aws:s3:::photos/*"}]}`)})
+	require.NoError(t, err)
+	for key := range bodies {
+		_, err := bucket.Client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &bucket.Name, Key: &key})
+		require.NoError(t, err)
+	}
+	s.source.WaitForMirror(func(mirror statusapi.MirrorStatus) bool {
+		return mirror.DelayedCount == int64(len(bodies)) && mirror.FailedCount == 0
+	})
+	require.Empty(t, s.describeBucket(s.destination, "photos"))
+	require.Len(t, listUploads(), len(bodies))
+
+	key, uploadID := "a b+c", listUploads()["a b+c"]
+	parts, err := s.destination.ListParts(ctx, &s3.ListPartsInput{Bucket: &bucket.Name, Key: &key, UploadId: uploadID})
+	require.NoError(t, err)
+	_, err = s.destination.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		Bucket: &bucket.Name, Key: &key, UploadId: uploadID, MultipartUpload: &types.CompletedMultipartUpload{
+			Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: parts.Parts[0].ETag}},
+		},
+	})
+	require.NoError(t, err)
+	recovered, err := s.destination.GetObject(ctx, &s3.GetObjectInput{Bucket: &bucket.Name, Key: &key})
+	require.NoError(t, err)
+	defer recovered.Body.Close()
+	body, err := io.ReadAll(recovered.Body)
+	require.NoError(t, err)
+	require.Equal(t, []any{"content", "image/jpeg", int32(1)},
+		[]any{string(body), *recovered.ContentType, *recovered.TagCount})
+
+	putObject("returned", "second")
+	s.killMirror()
+	s.startMirror("photos")
+	s.requireConvergence("photos")
+	require.Empty(t, listUploads())
 }
 
 func TestTakedownPolicyAtTheDestinationBlocksNoChange(t *testing.T) {

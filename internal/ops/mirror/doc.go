@@ -24,6 +24,7 @@
 //   - `C`: The counters.
 //   - `L` (link number): The chain of batches (package pebblecheck).
 //   - `D`, `R` (bucket and key): When the delay of a delete began, and whether the key may have returned since.
+//   - `U` (bucket and key): That an unfinished upload at the destination may keep the deleted copy.
 //   - `H`, `A` (bucket and key): That the key is held, and its last action in `held.jsonl`.
 //   - `K` (bucket and key): That a key with a slash has been copied.
 //   - `F` (digest of a key): The count of its retries.

@@ -2,13 +2,11 @@ package mirror
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -43,42 +41,4 @@ func TestKnownBugMirrorRetryLacksAHigherAttemptNumber(t *testing.T) {
 	t.Run("across the wrap", func(t *testing.T) {
 		knownbug.ExpectFailure(t, checkRetryOrder(t, wrapTime.Add(-time.Second), 2*time.Second))
 	})
-}
-
-// checkDelayedCopyUnderPolicy deletes an object whose copy a bucket policy publishes.
-func checkDelayedCopyUnderPolicy(t *testing.T, versioning string) (violation error) {
-	synctest.Test(t, func(t *testing.T) {
-		s, _, stop := startMockMirror(t, time.Hour)
-		defer stop()
-		s.changeAndWait("photo", "content")
-		s.runLocked(func() {
-			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
-				switch query := request.URL.Query(); {
-				case query.Has("policy"):
-					fmt.Fprint(writer, `{"Statement": {"Effect": "Allow", "Principal": "*",
-						"Action": "s3:GetObject", "Resource": "arn:aws:s3:::photos/*"}}`)
-				case query.Has("versioning"):
-					fmt.Fprintf(writer, "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>",
-						versioning)
-				default:
-					return false
-				}
-				return true
-			}
-		})
-		s.changeAndWait("photo", "")
-		response, err := s.RoundTrip(httptest.NewRequest(http.MethodGet, "/photos/photo", nil))
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		if response.StatusCode == http.StatusOK {
-			violation = errors.New("an anonymous GET of the deleted object succeeds at the destination")
-		}
-	})
-	return violation
-}
-
-func TestKnownBugPolicyPublishesADelayedCopy(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, checkDelayedCopyUnderPolicy(t, "Enabled"))
-	knownbug.ExpectFailure(t, checkDelayedCopyUnderPolicy(t, ""))
 }

@@ -149,14 +149,17 @@ func (m *mirror) run(ctx context.Context) (err error) {
 // recordFailure passes attributes only to the log. The report omits them and any URL, because the source's index
 // would keep a key after its deletion.
 func (m *mirror) recordFailure(err error, attributes ...any) {
-	message := err.Error()
-	if request, hasURL := errors.AsType[*url.Error](err); hasURL {
-		message = strings.ReplaceAll(message, request.Error(), request.Err.Error())
-	}
-	m.lastFailure.Store(&failure{message, time.Now()})
+	m.lastFailure.Store(&failure{formatWithoutURL(err), time.Now()})
 	m.failureLog.Do(func() {
 		m.Logger.Warn("the mirror will retry after a failure", append(attributes, "error", err)...)
 	})
+}
+
+func formatWithoutURL(err error) string {
+	if request, hasURL := errors.AsType[*url.Error](err); hasURL {
+		return strings.ReplaceAll(err.Error(), request.Error(), request.Err.Error())
+	}
+	return err.Error()
 }
 
 // repeatUntilSuccess fails only if ctx ends, or with the configurationError of action.

@@ -52,6 +52,8 @@ const (
 	rowDeletion = 'D'
 	// rowReturned marks such a key if it may have had an object again since then.
 	rowReturned = 'R'
+	// rowHidden marks a key whose copy hideCopy may have moved into an upload. At least one task names the key.
+	rowHidden = 'U'
 	// rowHeld marks a key that has its one task in laneHeld.
 	rowHeld = 'H'
 	// rowHeldAction maps such a key to its newest action in HeldKeysFile.

@@ -24,7 +24,7 @@ var errUnconfirmedResponse = errors.New("a successful response does not come fro
 var rootPrefixes = map[string]string{
 	"ListObjectsV2": "List", "GetBucketVersioning": "Versioning", "GetPublicAccessBlock": "PublicAccessBlock",
 	"GetObjectAcl": "AccessControl", "GetObjectTagging": "Tagging", "CopyObject": "CopyObject",
-	"ListObjectVersions":    "List",
+	"ListObjectVersions": "List", "ListMultipartUploads": "List", "ListParts": "List",
 	"CreateMultipartUpload": "InitiateMultipartUpload", "CompleteMultipartUpload": "CompleteMultipartUpload",
 }
 

@@ -35,6 +35,7 @@ func (s *keySync) restrictStaleCopy(ctx context.Context) error {
 
 // restrictDelayedCopy makes the copy of a deleted object private. If the destination's policy publishes it whatever its
 // ACL, a delete marker hides it at once, and the result is outcomeEqual. The destination still has the version then.
+// Without versioning, hideCopy keeps it.
 func (s *keySync) restrictDelayedCopy(ctx context.Context) (outcome, error) {
 	if exists, err := s.findDeletedCopy(ctx); !exists || err != nil {
 		return outcomeDeletionDelayed, err
@@ -44,8 +45,16 @@ func (s *keySync) restrictDelayedCopy(ctx context.Context) (outcome, error) {
 		return outcomeDeletionDelayed, errors.Join(aclErr, err)
 	}
 	status, err := s.destination.readVersioning(ctx, s.getTarget().bucket)
-	if status != types.BucketVersioningStatusEnabled {
+	if err != nil && (!isRefusal(err) || isOverload(err)) {
 		return outcomeDeletionDelayed, errors.Join(errPublishedByPolicy, err)
+	}
+	if status != types.BucketVersioningStatusEnabled {
+		if err := s.hideCopy(ctx); err != nil {
+			// The status is dropped, because at a full destination this key must not keep its worker.
+			return outcomeDeletionDelayed, fmt.Errorf("%w: move it into an upload: %s", errPublishedByPolicy,
+				formatWithoutURL(err))
+		}
+		return outcomeDeletionDelayed, nil
 	}
 	if err := s.recordWrite(s.destination.deleteObject(ctx, s.getTarget())); err != nil {
 		return outcomeDeletionDelayed, err

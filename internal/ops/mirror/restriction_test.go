@@ -69,6 +69,8 @@ func TestDelayedCopyThatAPolicyPublishesIsHiddenOrReported(t *testing.T) {
 					case query.Has("versioning"):
 						fmt.Fprintf(writer, "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>",
 							test.versioning)
+					case query.Has("uploads"): // Then nothing can both hide and keep the copy.
+						writer.WriteHeader(http.StatusNotImplemented)
 					case request.Header.Get("Authorization") == "" && test.condition != "":
 						writer.WriteHeader(http.StatusForbidden)
 					default:

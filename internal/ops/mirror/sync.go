@@ -61,6 +61,8 @@ type keySync struct {
 	firstDelayedAt int64
 	// continuesDeletion means that every task is from laneDeletions.
 	continuesDeletion bool
+	// mayHaveHiddenCopy means that the key has rowHidden.
+	mayHaveHiddenCopy bool
 	// heldAction is the action of outcomeHeld or outcomeHeldAgain.
 	heldAction string
 	// hasHeldTask means that one of the tasks is from laneHeld.
@@ -203,6 +205,9 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 		u.delayDeletion(task{Name: s.name, IfAbsent: true, FirstDelayedAt: s.firstDelayedAt}, s.delayedAt)
 	case result == outcomeEqual || s.Buckets[s.name.Bucket] == "":
 		u.removeDeletion(s.name)
+		if s.mayHaveHiddenCopy || result != outcomeEqual {
+			u.deleteRow(s.name.encodeRowKey(rowHidden))
+		}
 	}
 }
 
@@ -220,6 +225,9 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 		result, err := s.attemptSync(ctx)
 		if err == nil && (result == outcomeEqual || result == outcomeDeletionDelayed) {
 			err = s.restrictNoncurrentCopies(ctx)
+		}
+		if err == nil && result == outcomeEqual && s.mayHaveHiddenCopy {
+			err = s.removeHiddenCopy(ctx)
 		}
 		after, _ := s.queue.getState()
 		// The scan after a restore of the source may have listed the destination before the write arrived.
@@ -339,6 +347,9 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 	if s.delayedAt, err = s.queue.readDeletion(s.name); err != nil {
 		return 0, err
 	}
+	if err := s.queue.readRow(s.name.encodeRowKey(rowHidden), &s.mayHaveHiddenCopy); err != nil {
+		return 0, err
+	}
 	exists, isHolding := resolution.Object != nil && !resolution.Object.IsDeleteMarker, stored.HoldReason != ""
 	s.existsAtSource, s.sourceState = exists, newRecentCopy(s.name.Key, resolution.Object)
 	s.sourceState.HasVerifiedTags = exists // Every way to outcomeEqual but an upload reads the tags.
@@ -348,6 +359,10 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 	switch {
 	case s.delayedAt == 0 && (s.continuesDeletion || exists && s.ifAbsent):
 		return outcomeSkipped, nil
+	case isHolding && s.mayHaveHiddenCopy && exists:
+		return s.holdChange("replace")
+	case isHolding && s.mayHaveHiddenCopy:
+		return s.holdChange("delete")
 	case exists:
 		object, ignoresACLs := *resolution.Object, s.ignoresACLs(resolution.Bucket)
 		if object.Attributes.IsPublic && ignoresACLs != stored.Buckets[s.name.Bucket].IgnoresACLs {

@@ -112,16 +112,25 @@ func (d *destination) copyOntoItself(ctx context.Context, target location) error
 	if header == nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
+	defer cancel()
+	_, err = d.client.CopyObject(ctx, &s3.CopyObjectInput{
+		Bucket: &target.bucket, Key: &target.key, MetadataDirective: types.MetadataDirectiveReplace,
+		CopySource: new(target.formatCopySource()),
+	}, withAttributes(convertHeader(header)))
+	return err
+}
+
+// convertHeader returns a private object with the content headers and the metadata of a copy.
+func convertHeader(header http.Header) *model.Object {
 	var object model.Object
 	for name := range normalizeHeader(header) {
 		object.Attributes.Headers = append(object.Attributes.Headers,
 			model.Pair{Name: name, Value: strings.Join(header[name], ",")})
 	}
-	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
-	defer cancel()
-	_, err = d.client.CopyObject(ctx, &s3.CopyObjectInput{
-		Bucket: &target.bucket, Key: &target.key, MetadataDirective: types.MetadataDirectiveReplace,
-		CopySource: new(target.bucket + "/" + httpbinding.EscapePath(target.key, false)),
-	}, withAttributes(&object))
-	return err
+	return &object
+}
+
+func (l location) formatCopySource() string {
+	return l.bucket + "/" + httpbinding.EscapePath(l.key, false)
 }
