@@ -138,7 +138,7 @@ type storedCheckpoint struct {
 	index     uint64
 	// createdAt precedes the checkpoint, which has every write that was acknowledged by then.
 	createdAt time.Time
-	// hostTime is the archive's own clock at createdAt. It is zero before release 0.6.0, when that clock gave createdAt.
+	// hostTime is the archive's own clock at createdAt. Before release 0.6.0 it is zero, and that clock is createdAt.
 	hostTime time.Time
 }
 
