@@ -69,7 +69,8 @@ func requestMembers(ctx context.Context, client *metaclient.Client) ([]wire.Memb
 func formatMemberState(member wire.MemberStatus) string {
 	return selectText(member.IsReachable, "up", "down") + selectText(member.IsStalled, ", disk stalled", "") +
 		selectText(member.IsDiskLow, ", disk nearly full", "") + selectText(member.IsCorrupt, ", index CORRUPT", "") +
-		selectText(member.HasDiverged, ", index DIFFERS", "") + selectText(member.Slowness != "", ", slow", "")
+		selectText(member.HasDiverged, ", index DIFFERS", "") + selectText(member.Slowness != "", ", slow", "") +
+		selectText(member.IsBehind, ", behind", "")
 }
 
 // waitForMembers polls, across elections, until listPending returns no names. It reports progress

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 )
@@ -16,7 +17,11 @@ const reportTimeout = 2 * time.Second
 
 // memberState is what a metadata node says about itself. State is "down", "empty", "superseded", "fenced", "leader"
 // or "up". It is "outdated" instead of "up" if the log of every voter that answers lacks a committed entry.
-type memberState struct{ Name, Address, State string }
+type memberState struct {
+	Name, Address, State string
+	// Cluster is zero unless the node has reported one.
+	Cluster model.ClusterID
+}
 
 // requestMemberStates asks the nodes at addresses, and every member that one of them names. It needs no leader.
 func requestMemberStates(ctx context.Context, transport *rpc.Client, addresses []string) (states []memberState) {
@@ -26,7 +31,10 @@ func requestMemberStates(ctx context.Context, transport *rpc.Client, addresses [
 	for _, address := range slices.Sorted(maps.Keys(reports)) {
 		state := memberState{Address: address, State: "down"}
 		if report := reports[address]; report != nil {
-			state = memberState{Name: report.Name, Address: report.Address, State: formatReportState(report, canElect)}
+			state = memberState{
+				Name: report.Name, Address: report.Address, State: formatReportState(report, canElect),
+				Cluster: report.Cluster,
+			}
 		}
 		if !slices.ContainsFunc(states, func(other memberState) bool { return other.Address == state.Address }) {
 			states = append(states, state)

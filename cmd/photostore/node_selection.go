@@ -7,6 +7,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/meta/controller"
 )
 
 // nodeSelection names data nodes directly or by their failure domains. It selects the union, but
@@ -28,6 +29,26 @@ func hasLabel(node *ring.Node, level ring.Level, label string) bool {
 func (s *nodeSelection) isInRack(node *ring.Node, rack string) bool {
 	isInZone := func(zone string) bool { return hasLabel(node, ring.LevelZone, zone) }
 	return hasLabel(node, ring.LevelRack, rack) && (len(s.Zones) == 0 || slices.ContainsFunc(s.Zones, isInZone))
+}
+
+// listDomains returns the hosts, racks and zones that are selected as a whole.
+func (s *nodeSelection) listDomains(placementMap *ring.Map) (domains []controller.Domain) {
+	for node := range placementMap.Nodes() {
+		for level, values := range map[ring.Level][]string{
+			ring.LevelHost: s.Hosts, ring.LevelRack: s.Racks, ring.LevelZone: s.Zones,
+		} {
+			isSelected := func(value string) bool {
+				if level == ring.LevelRack {
+					return s.isInRack(node, value)
+				}
+				return hasLabel(node, level, value) && (level == ring.LevelHost || len(s.Racks) == 0)
+			}
+			if node.State != ring.NodeReplaced && slices.ContainsFunc(values, isSelected) {
+				domains = append(domains, controller.Domain{Level: level, Labels: node.GetLabels()})
+			}
+		}
+	}
+	return domains
 }
 
 // resolveNodes returns the IDs and the sorted names of the selected nodes. A value that matches no node is an error,

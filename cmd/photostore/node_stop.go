@@ -9,6 +9,7 @@ import (
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/meta/controller"
 )
 
 type nodeCheckStopCommand struct {
@@ -19,7 +20,8 @@ type nodeCheckStopCommand struct {
 
 func (*nodeCheckStopCommand) Help() string {
 	return "The exit status is 0 if all their partitions have N verified copies, each keeps one without " +
-		"them, and writes can continue. Run it before each host or rack of a rolling restart."
+		"them, and writes can continue. With --host, --rack or --zone, the metadata nodes elsewhere must also " +
+		"be a majority. Run it before each host or rack of a rolling restart."
 }
 
 func (c *nodeCheckStopCommand) Run(ctx context.Context) error {
@@ -37,13 +39,21 @@ func (c *nodeCheckStopCommand) Run(ctx context.Context) error {
 		return err
 	}
 	var assessment *statusapi.StopAssessment
+	isPermanent := false
 	requestAssessment := func() (latest *statusapi.StopAssessment, err error) {
 		assessment, err = metaclient.CallLeader(ctx, client, wire.MethodAssessStop, &ids)
+		if err == nil && assessment.IsSafe {
+			assessment.Reason, isPermanent, err = explainMajorityLoss(ctx, client, c.listDomains(placementMap))
+			assessment.IsSafe = assessment.Reason == ""
+		}
+		if isPermanent {
+			assessment.Reason += "; to stop only data nodes, give their names"
+		}
 		return assessment, err
 	}
 	if c.Wait {
 		err = waitWithProgress(ctx, requestAssessment, func(latest *statusapi.StopAssessment) (string, bool, error) {
-			return "not yet: " + latest.Reason, latest.IsSafe, nil
+			return "not yet: " + latest.Reason, latest.IsSafe || isPermanent, nil
 		})
 	} else {
 		_, err = requestAssessment()
@@ -62,4 +72,25 @@ func (c *nodeCheckStopCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("do not stop %s: %s", strings.Join(names, ", "), assessment.Reason)
 	}
 	return err
+}
+
+// explainMajorityLoss is controller.ExplainMajorityLoss for the current status. The leader shows a member as up for a
+// while after it has stopped, so one that answers no probe counts as down.
+func explainMajorityLoss(
+	ctx context.Context, client *metaclient.Client, domains []controller.Domain,
+) (reason string, isPermanent bool, _ error) {
+	if len(domains) == 0 {
+		return "", false, nil
+	}
+	status, err := requestStatus(ctx, client)
+	if err != nil {
+		return "", false, err
+	}
+	reports := probeMembers(ctx, client.GetTransport(), client.GetState().Members)
+	for index, member := range status.MetaNodes {
+		report := reports[member.Address]
+		status.MetaNodes[index].IsUp = member.IsUp && report != nil && report.CanVote()
+	}
+	reason, isPermanent = controller.ExplainMajorityLoss(status, domains)
+	return reason, isPermanent, nil
 }

@@ -38,13 +38,24 @@ func (f *clusterFlags) checkSecret(client *metaclient.Client) error {
 		if _, isMismatch := errors.AsType[*tls.CertificateVerificationError](err); isMismatch {
 			mismatch = fmt.Errorf("wrong cluster secret: the metadata nodes use none of the secrets in %s",
 				f.SecretFile)
+		} else if isSecretMismatch(err) {
+			mismatch = fmt.Errorf("wrong cluster secret: the metadata nodes refuse the first secret in %s",
+				f.SecretFile)
 		}
 	}
 	return mismatch
 }
 
-// markCorruptMembers sets the state of the members that run, but give no report because they cannot open their files.
-func markCorruptMembers(ctx context.Context, client *metaclient.Client, members []memberState) {
+// isSecretMismatch reports whether one end of a call has refused the certificate of the other.
+func isSecretMismatch(err error) bool {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	// Package tls has no type for an alert from the peer.
+	return isUntrusted || (err != nil && strings.Contains(err.Error(), "tls: unknown certificate authority"))
+}
+
+// markRefusingMembers sets the state of the members that run, but give no report because they cannot open their files
+// or have another secret.
+func markRefusingMembers(ctx context.Context, client *metaclient.Client, members []memberState) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var probes sync.WaitGroup
@@ -56,10 +67,19 @@ func markCorruptMembers(ctx context.Context, client *metaclient.Client, members 
 			_, err := wire.MethodRaftProbe.Call(ctx, client.GetTransport(), member.Address, &wire.MemberReport{})
 			if err != nil && strings.Contains(err.Error(), wire.CorruptIndexReason) {
 				members[index].State = "corrupt"
+			} else if isSecretMismatch(err) {
+				members[index].State = "untrusted"
 			}
 		})
 	}
 	probes.Wait()
+}
+
+// explainMisconfiguration completes the status of a cluster about which this process can learn nothing.
+func explainMisconfiguration(status *statusapi.Status, reason string, advice statusapi.Advice) *statusapi.Status {
+	service := statusapi.Service{State: statusapi.ServiceUnknown, Reason: reason}
+	status.Clients, status.Advice = statusapi.ClientService{Reads: service, Writes: service}, []statusapi.Advice{advice}
+	return status
 }
 
 // describeOutage returns the status of a cluster whose leader did not answer. It holds only what the
@@ -68,12 +88,26 @@ func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Cl
 	status := &statusapi.Status{Safety: statusapi.SafetyUnknown}
 	namesByState := map[string][]string{}
 	members := requestMemberStates(ctx, client.GetTransport(), f.Meta)
-	markCorruptMembers(ctx, client, members)
+	markRefusingMembers(ctx, client, members)
+	var clusterMismatch error
 	for _, member := range members {
+		clusterMismatch = cmp.Or(clusterMismatch, client.GetTransport().GetCredentials().CheckCluster(member.Cluster))
 		name := cmp.Or(member.Name, member.Address)
 		namesByState[member.State] = append(namesByState[member.State], name)
 		node := statusapi.MetaNodeStatus{Name: name, Address: member.Address, IsUp: member.State != "down"}
 		status.MetaNodes = append(status.MetaNodes, node)
+	}
+	if clusterMismatch != nil {
+		return explainMisconfiguration(status, "the metadata nodes belong to another cluster", statusapi.Advice{
+			Problem: clusterMismatch.Error(), Remedy: "correct the cluster ID or --meta",
+		})
+	}
+	if names := namesByState["untrusted"]; len(names) > 0 {
+		return explainMisconfiguration(status, "the metadata nodes refuse this host's credential", statusapi.Advice{
+			Problem: fmt.Sprintf("the secret in %s is wrong or revoked for %s",
+				f.SecretFile, strings.Join(names, ", ")),
+			Remedy: "put a current secret or read-only credential into that file, and run the command again",
+		})
 	}
 	addAdvice := func(state, problem, remedy, command string) {
 		if names := namesByState[state]; len(names) > 0 {
@@ -104,6 +138,13 @@ func (f *clusterFlags) describeOutage(ctx context.Context, client *metaclient.Cl
 			Problem: wire.MissingEntriesReason + silentNodes,
 			Remedy:  "start them; unless the group then serves, rebuild the index from the data nodes",
 			Command: "photostore restore",
+		})
+	} else if leaders := namesByState["leader"]; len(leaders) > 0 {
+		service = statusapi.Service{
+			State: statusapi.ServiceUnknown, Reason: leaders[0] + " leads, but has given this host no status",
+		}
+		status.Advice = append(status.Advice, statusapi.Advice{
+			Problem: cause.Error(), Remedy: "check --meta, and read the log of " + leaders[0],
 		})
 	} else {
 		// A majority answers lookups without a leader.

@@ -200,16 +200,7 @@ func formatSafety(status *statusapi.Status) string {
 	} else if groups != nil {
 		details = append(details, "every stripe has all its fragments")
 	}
-	if status.LogNodes.IsDegraded() {
-		details = append(details, "a log node is down")
-	}
-	isFaulty := func(node statusapi.MetaNodeStatus) bool { return !node.IsUp || node.Problem != "" }
-	if slices.ContainsFunc(status.MetaNodes, isFaulty) {
-		details = append(details, "a metadata node is down or faulty")
-	} else if slices.ContainsFunc(status.MetaNodes,
-		func(node statusapi.MetaNodeStatus) bool { return node.Role == "learner" }) {
-		details = append(details, "a metadata node is catching up")
-	}
+	details = append(details, status.ListMetadataFaults()...)
 	if partitions.Writable < partitions.Total {
 		details = append(details, fmt.Sprintf("%d partitions take writes", partitions.Writable))
 	}
@@ -238,6 +229,7 @@ func formatBalance(spread statusapi.Spread) string {
 		statusapi.CorrectionUnneeded:   "even: ",
 		statusapi.CorrectionSteering:   "uneven, so uploads favour the emptier nodes: ",
 		statusapi.CorrectionMoving:     "uneven, so vnodes move: ",
+		statusapi.CorrectionBlocked:    "uneven until the planned moves can run: ",
 		statusapi.CorrectionWaiting:    "uneven until no node is down or full: ",
 		statusapi.CorrectionImpossible: "too few objects to be even: ",
 	}[spread.Correction]

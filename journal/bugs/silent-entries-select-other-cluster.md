@@ -8,7 +8,7 @@
 
 **Fix.** It no longer guesses. If over half of the entries are silent and no members of the group that answers, the client needs `PHOTOSTORE_CLUSTER_ID`, and says so.
 
-**Cost.** A host without that ID cannot start with a list of which most members were removed. The deployment guide and `photostore dev` set the ID. An exact half still passes, until the silent entries answer.
+**Cost.** A host without that ID cannot start with a list of which most members were removed. The deployment guide and `photostore dev` set the ID. An exact half passed until [a later fix](half-of-list-selects-other-cluster.md).
 
 **Test.** `TestOnlyTheConfiguredIDAdmitsAGroupWhileMostSeedsAreSilent`.
 

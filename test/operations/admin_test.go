@@ -85,6 +85,25 @@ func TestHostsRestartOneAfterTheOther(t *testing.T) {
 		`no data node is on the host "host-9"`)
 }
 
+func TestHostWithTheLastMemberOfTheMajorityMayNotStop(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{
+		DataNodeCount: 6, GatewayCount: 1, Arguments: map[string][]string{"data-1": {"--host=meta-1"}},
+	})
+	cluster.Run("node", "check-stop", "--wait", "--host=meta-1")
+	cluster.Kill("meta-3")
+	harness.WaitUntil(t, func() error {
+		result := cluster.TryRun("node", "check-stop", "--host=meta-1")
+		require.NotZero(t, result.ExitCode)
+		if !strings.Contains(result.Stderr, "without meta-1 the metadata nodes have no majority") {
+			return fmt.Errorf("the result is %+v", result)
+		}
+		return nil
+	})
+	cluster.Run("node", "check-stop", "--wait", "data-1")
+	cluster.Run("node", "check-stop", "--wait", "--host=data-2")
+}
+
 func TestHostRetiresWithOneCommand(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithHosts(t, 4)

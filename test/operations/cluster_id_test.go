@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/rpc"
 	"photostore/test/harness"
 )
 
@@ -66,6 +68,49 @@ func TestEveryRoleAndCommandRefusesAnotherClusterID(t *testing.T) {
 	cluster.Start("meta-1")
 	cluster.WaitForExit("meta-1")
 	require.Contains(t, cluster.ReadLog("meta-1"), refusal)
+}
+
+func TestWrongClusterIDOrSecretIsNoOutage(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	harness.WaitUntil(t, func() error {
+		output := cluster.TryRun("status", "--cluster-id=00000000000000ab").Stdout
+		require.NotContains(t, output, "REFUSED")
+		if !strings.Contains(output, "UNKNOWN: the metadata nodes belong to another cluster") {
+			return fmt.Errorf("the status is %q", output)
+		}
+		return nil
+	})
+
+	// The process trusts the members, but identifies itself with a secret that they lack.
+	secret, err := os.ReadFile(cluster.Dev.GetSecretPath())
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, os.WriteFile(path, append([]byte(rpc.GenerateSecret()+"\n"), secret...), 0o600))
+	harness.WaitUntil(t, func() error {
+		result := cluster.TryRun("status", "--secret-file", path)
+		if !strings.Contains(result.Stderr, "wrong cluster secret") {
+			return fmt.Errorf("the result is %+v", result)
+		}
+		return nil
+	})
+}
+
+func TestRunningConsoleNamesItsRevokedCredential(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
+	path := filepath.Join(t.TempDir(), "read-only")
+	cluster.Run("secret", "--read-only-from", cluster.Dev.GetSecretPath(), path)
+	url, _ := startHTTPCommand(t, cluster, "console", "--secret-file", path)
+	cluster.KillAll()
+	require.NoError(t, os.WriteFile(cluster.Dev.GetSecretPath(), []byte(rpc.GenerateSecret()), 0o600))
+	cluster.Start("meta-1")
+	harness.WaitUntil(t, func() error {
+		if _, body := fetchPage(t, url+"status"); !strings.Contains(body, "is wrong or revoked") {
+			return fmt.Errorf("the status is %s", body)
+		}
+		return nil
+	})
 }
 
 // The empty metadata nodes have no ID, so only the command knows which cluster the operator means.

@@ -275,6 +275,12 @@ type PartitionPage struct {
 	IsGroupAtRisk bool `cbor:"820,keyasint,omitempty"`
 }
 
+// HasAllCopies reports whether the partition has a verified live copy for each owner. Until then, and while
+// IsGroupAtRisk is set, a node that is no holder keeps its copies.
+func (p *PartitionPage) HasAllCopies() bool {
+	return len(p.Record.Owners) > 0 && ring.CountVerifiedCopies(&p.Record, p.Holders) == len(p.Record.Owners)
+}
+
 // DeletionsQuery reads the blobs of some partitions that left the index during one generation.
 // Such a blob never returns. It is below the floor, unless it has entered a stripe. The list
 // is final once the generation is over.

@@ -36,7 +36,7 @@ func (c *Client) checkFirstState(state *indexquery.State) error {
 	return cmp.Or(err, checkSuccession(&known, state))
 }
 
-// checkSilentSeeds returns an error if most entries of Config.Addresses are silent and no members of the group of
+// checkSilentSeeds returns an error if at least half of Config.Addresses are silent and no members of the group of
 // state, unless an ID is configured. They may be its former members, or the members of the cluster that was meant.
 func (c *Client) checkSilentSeeds(state *indexquery.State, reports []wire.MemberReport) error {
 	silentCount := 0
@@ -45,7 +45,7 @@ func (c *Client) checkSilentSeeds(state *indexquery.State, reports []wire.Member
 			silentCount++
 		}
 	}
-	if 2*silentCount <= len(c.router.seeds) || c.transport.GetCredentials().HasCluster() {
+	if 2*silentCount < len(c.router.seeds) || c.transport.GetCredentials().HasCluster() {
 		return nil
 	}
 	return model.Errorf(model.CodeUnavailable, "%d of the %d entries of --meta do not answer and are no members of "+

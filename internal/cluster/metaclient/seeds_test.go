@@ -29,7 +29,7 @@ func TestSeedsOfTwoGroupsAreRefused(t *testing.T) {
 				return &wire.ReadResponse{State: state}, nil
 			})
 			wire.MethodRaftProbe.Handle(server, func(context.Context, *wire.MemberReport) (*wire.MemberReport, error) {
-				return &wire.MemberReport{Group: group}, nil
+				return &wire.MemberReport{Group: group, ID: 1}, nil // An empty node has an ID too.
 			})
 		})
 		return address
@@ -109,7 +109,7 @@ func startClientWithStaleSeed(t *testing.T, isStarted *atomic.Bool, cluster mode
 func TestGroupIsRefusedOnceSilentSeedsAnswerForAnother(t *testing.T) {
 	t.Parallel()
 	var isStarted atomic.Bool
-	client := startClientWithStaleSeed(t, &isStarted, 0, 1)
+	client := startClientWithStaleSeed(t, &isStarted, 2, 1)
 	_, state, err := client.QueryAll(t.Context(), nil)
 	require.NoError(t, err)
 	isStarted.Store(true)
@@ -126,8 +126,11 @@ func TestGroupIsRefusedOnceSilentSeedsAnswerForAnother(t *testing.T) {
 func TestOnlyTheConfiguredIDAdmitsAGroupWhileMostSeedsAreSilent(t *testing.T) {
 	t.Parallel()
 	var isStarted atomic.Bool
-	for _, cluster := range []model.ClusterID{0, 1} {
-		client := startClientWithStaleSeed(t, &isStarted, cluster, 2)
+	for _, client := range []*Client{
+		startClientWithStaleSeed(t, &isStarted, 0, 1), // Exactly half of the entries are silent.
+		startClientWithStaleSeed(t, &isStarted, 0, 2),
+		startClientWithStaleSeed(t, &isStarted, 1, 2),
+	} {
 		_, _, err := client.QueryAll(t.Context(), nil)
 		require.Error(t, err)
 		require.Zero(t, client.GetState().Cluster)

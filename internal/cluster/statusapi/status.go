@@ -12,7 +12,7 @@ type Safety string
 // The levels of safety.
 const (
 	// SafetySafe means that every partition has N verified live copies, in as many failure domains
-	// as the cluster allows, and that every metadata node is up.
+	// as the cluster allows, and that Status.ListMetadataFaults is empty.
 	SafetySafe Safety = "safe"
 	// SafetyDegraded means that everything is readable, with less redundancy than configured.
 	SafetyDegraded Safety = "degraded"
@@ -182,6 +182,8 @@ const (
 	// CorrectionSteering means that new blobs favour the members below their share.
 	CorrectionSteering Correction = "steering"
 	CorrectionMoving   Correction = "moving"
+	// CorrectionBlocked means that moves are planned, but are paused or cannot advance.
+	CorrectionBlocked Correction = "blocked"
 	// CorrectionWaiting means that a member is down or full.
 	CorrectionWaiting Correction = "waiting"
 	// CorrectionImpossible means that there are too few blobs.
@@ -384,6 +386,6 @@ type StopAssessment struct {
 	Reason string `json:"reason"`
 	// RemainingCopies is the fewest verified copies that a partition of these nodes would have without them.
 	RemainingCopies int `json:"remaining_copies"`
-	// RepairDelaySeconds is how long they may stay down before they are replaced.
+	// RepairDelaySeconds is how long they may stay down before the first of them is replaced.
 	RepairDelaySeconds float64 `json:"repair_delay_seconds"`
 }

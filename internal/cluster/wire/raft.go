@@ -140,6 +140,8 @@ type MemberReport struct {
 	FormerGroups []uint64 `cbor:"1520,keyasint,omitempty"`
 	// IsClosed means that this index is closed and admits no access key.
 	IsClosed bool `cbor:"153,keyasint,omitempty"`
+	// SnapshotError, unless empty, is why the node's last transfer of a snapshot has failed.
+	SnapshotError string `cbor:"2340,keyasint,omitempty"`
 }
 
 // CanVote reports whether the node may be part of a majority of its group.
@@ -184,6 +186,10 @@ type MemberStatus struct {
 	IsCorrupt bool `cbor:"19,keyasint,omitempty" json:"corrupt"`
 	// Slowness, unless empty, is the evidence that the member is lastingly slower than a majority.
 	Slowness string `cbor:"790,keyasint,omitempty" json:"slowness,omitempty"`
+	// IsBehind is set if the member is reachable, and lacks an entry that was committed two seconds ago.
+	IsBehind bool `cbor:"2341,keyasint,omitempty" json:"behind"`
+	// SnapshotError is that of the member's MemberReport.
+	SnapshotError string `cbor:"2342,keyasint,omitempty" json:"snapshot_error,omitempty"`
 }
 
 // GetRole returns "leader", "follower" or "learner".
@@ -206,6 +212,10 @@ func (s MemberStatus) DescribeProblem() string {
 		return "its index differs from the other members'"
 	case s.IsStalled:
 		return "its disk has stalled"
+	case s.IsBehind && s.SnapshotError != "":
+		return "it lacks committed changes, and its snapshot transfer has failed: " + s.SnapshotError
+	case s.IsBehind && !s.IsLearner:
+		return "it lacks committed changes, so it cannot stand in for another member until it has caught up"
 	}
 	return ""
 }

@@ -154,8 +154,7 @@ func (r *Reconciler) comparePage(v *view, s *scan, page *indexquery.PartitionPag
 // N copies when the node was released, but may have lost all of them since.
 func (r *Reconciler) canDrop(page *indexquery.PartitionPage) bool {
 	return !isHolder(page, &r.assignment.Node) && !r.Clock().Before(r.earliestDropAt) && !page.IsGroupAtRisk &&
-		(ring.CountVerifiedCopies(&page.Record, page.Holders) == len(page.Record.Owners) ||
-			r.areStoredBlobsConfirmed(page))
+		(page.HasAllCopies() || r.areStoredBlobsConfirmed(page))
 }
 
 // deleteMovedBlobs requires canDrop. A blob that page lists needs no floor: it has been

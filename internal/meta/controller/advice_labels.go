@@ -56,7 +56,7 @@ func adviseOnMetadataZones(status *statusapi.Status) []statusapi.Advice {
 	if status.Spread.FailureDomain != ring.LevelZone.String() {
 		return nil
 	}
-	voters := listVoters(status)
+	voters, _ := listVoters(status)
 	namesByZone := map[string][]string{}
 	for _, voter := range voters {
 		if voter.Host != "" { // Otherwise it has not answered this leader.

@@ -67,8 +67,7 @@ func keepsLogQuorum(placementMap *ring.Map, set recoverylog.NodeSet, fleet fleet
 
 // addProcessLosses completes status.DomainLosses with the metadata nodes and the gateways.
 func addProcessLosses(status *statusapi.Status) {
-	voters := listVoters(status)
-	liveVoters := slices.DeleteFunc(slices.Clone(voters), isFaultyMember)
+	voters, liveVoters := listVoters(status)
 	labels := listLabels(listMembers(status))
 	for _, voter := range voters {
 		labels = append(labels, voter.Labels)
@@ -94,8 +93,9 @@ func addProcessLosses(status *statusapi.Status) {
 	}
 }
 
-// listVoters returns the members that vote. One without a zone or rack gets those of a data node on its host.
-func listVoters(status *statusapi.Status) (voters []statusapi.MetaNodeStatus) {
+// listVoters returns the members that vote, and those of them that are not faulty. One without a zone or rack gets
+// those of a data node on its host.
+func listVoters(status *statusapi.Status) (voters, liveVoters []statusapi.MetaNodeStatus) {
 	for _, member := range status.MetaNodes {
 		if member.Role == "learner" {
 			continue
@@ -108,11 +108,7 @@ func listVoters(status *statusapi.Status) (voters []statusapi.MetaNodeStatus) {
 		}
 		voters = append(voters, member)
 	}
-	return voters
-}
-
-func isFaultyMember(member statusapi.MetaNodeStatus) bool {
-	return !member.IsUp || member.Problem != ""
+	return voters, slices.DeleteFunc(slices.Clone(voters), statusapi.MetaNodeStatus.IsFaulty)
 }
 
 // countSpareVoters returns the number of live voters beyond a majority, which is negative if there is none.

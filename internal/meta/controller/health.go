@@ -76,6 +76,18 @@ func assessSilentNode(now time.Time, health ring.Health, repairDelay time.Durati
 	return health
 }
 
+// computeTimeUntilRepair returns when assessHealth calls the node dead, if it is silent from clusterTime on.
+func computeTimeUntilRepair(node *ring.Node, clusterTime time.Time, repairDelay time.Duration) time.Duration {
+	remaining := repairDelay
+	if node.Health.DownSince != 0 {
+		remaining = max(0, time.UnixMilli(node.Health.DownSince).Add(repairDelay).Sub(clusterTime))
+	}
+	if node.IsInMaintenance(clusterTime) {
+		remaining = max(remaining, time.UnixMilli(node.MaintenanceUntil).Sub(clusterTime))
+	}
+	return remaining
+}
+
 func (d *failureDetector) assessRunningNode(now time.Time, node *ring.Node, view View) ring.Health {
 	health, repairDelay := node.Health, view.Settings.RepairDelay
 	if health.IsDown {

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
+	"photostore/internal/cluster/statusapi"
+	"photostore/internal/meta/controller"
 )
 
 const maintenanceDuration = 3 * repairDelay
@@ -52,6 +55,30 @@ func TestMaintenanceDelaysRepairUntilItsEnd(t *testing.T) {
 	require.Contains(t, f.listDeadNodes(), "data-3")
 	f.runFor(repairDelay)
 	require.Len(t, f.listDeadNodes(), 3)
+}
+
+func TestStopAssessmentHasTheTimeOfTheFirstRepair(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, partitionCount, newZonedRegistrations(9))
+	f.setMaintenance(time.Hour, 3)
+	f.view.ClusterTimeOffset = time.Until(f.now)
+	runner := controller.NewRunner(f, slog.New(slog.DiscardHandler))
+	for expected, ids := range map[time.Duration][]model.NodeID{time.Hour: {3}, repairDelay: {3, 6}} {
+		assessment, err := runner.AssessStop(t.Context(), ids)
+		require.NoError(t, err)
+		require.InEpsilon(t, expected.Seconds(), assessment.RepairDelaySeconds, 0.1)
+	}
+}
+
+func TestBalanceAnnouncesNoMoveThatAMaintenanceBlocks(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, partitionCount, newZonedRegistrations(9))
+	f.addNodes(newZonedRegistrations(12)[11:])
+	f.runUntil(time.Minute, func() bool { return f.getStatus().Spread.Correction == statusapi.CorrectionMoving })
+	f.setMaintenance(maintenanceDuration, 3, 6, 9, 10)
+	f.stopNodes(3, 6, 9, 10)
+	f.runUntil(repairDelay, func() bool { return f.getStatus().Movement.State == "blocked" })
+	require.Equal(t, statusapi.CorrectionBlocked, f.getStatus().Spread.Correction)
 }
 
 func TestMaintenanceDelaysNoOtherRepair(t *testing.T) {

@@ -54,8 +54,8 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 			described.MaintenanceSeconds = int64(math.Ceil(remaining.Seconds()))
 		}
 		if node.Health.IsDown && !node.Health.IsDead {
-			remaining := time.UnixMilli(node.Health.DownSince).Add(settings.RepairDelay).Sub(clusterTime)
-			described.RepairInSeconds = max(int64(math.Ceil(remaining.Seconds())), described.MaintenanceSeconds)
+			remaining := computeTimeUntilRepair(node, clusterTime, settings.RepairDelay)
+			described.RepairInSeconds = int64(math.Ceil(remaining.Seconds()))
 		}
 		if since := fleet.observations[node.ID].report.VerifiedSince; since != 0 {
 			described.VerificationAgeSeconds = max(now.Unix()-since, 1)
@@ -77,6 +77,9 @@ func (c *Controller) BuildStatus(now time.Time, view View) *statusapi.Status {
 			(!hasDrift && status.Spread.Correction != statusapi.CorrectionWaiting && !isDeleting)
 	}
 	status.Movement = c.describeMovement(c.classifyMovement(fleet, settings, usage, isEven), fleet, usage)
+	if status.Spread.Correction == statusapi.CorrectionMoving && status.Movement.State != "moving" {
+		status.Spread.Correction = statusapi.CorrectionBlocked
+	}
 	status.LogNodes = c.describeLogNodes(view, fleet)
 	if status.LogNodes != nil && status.LogNodes.IsChanging && status.Movement.State == "settled" {
 		status.Movement.State = "idle"

@@ -30,6 +30,18 @@ func TestServiceFollowsTheGatewaysResults(t *testing.T) {
 	}
 }
 
+func TestClusterWithoutCopiesToleratesNoDataNodeFailure(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range [][]statusapi.DataNodeStatus{nil, {{State: "up"}, {State: "up"}}} {
+		status := &statusapi.Status{
+			ReplicaCount: 3, DataNodes: nodes,
+			Partitions: statusapi.PartitionCounts{Total: 8, ByCopyCount: []int{0, 0, 0, 8}},
+		}
+		controller.Summarize(status)
+		require.Zero(t, status.FailuresTolerated.DataNodes)
+	}
+}
+
 func TestSpaceIsWhatTheFailureDomainsAllow(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, partitionCount, newRackedRegistrations(4, 4))

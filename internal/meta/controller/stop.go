@@ -35,9 +35,26 @@ func (r *Runner) AssessStop(ctx context.Context, ids []model.NodeID) (*statusapi
 			}
 		}
 		if len(silentIDs) == 0 || time.Now().After(deadline) {
-			return assessStop(view, fleet, ids, silentIDs), nil
+			assessment := assessStop(view, fleet, ids, silentIDs)
+			assessment.RepairDelaySeconds = findFirstRepair(time.Now(), view, ids).Round(time.Second).Seconds()
+			return assessment, nil
 		}
 	}
+}
+
+// findFirstRepair returns the time until the first of the nodes is dead, if they stop now.
+func findFirstRepair(now time.Time, view View, ids []model.NodeID) time.Duration {
+	var delays []time.Duration
+	for node := range view.Map.Nodes() {
+		if slices.Contains(ids, node.ID) && !node.IsRemoved() && !node.Health.IsDead {
+			delays = append(delays,
+				computeTimeUntilRepair(node, now.Add(view.ClusterTimeOffset), view.Settings.RepairDelay))
+		}
+	}
+	if len(delays) == 0 {
+		return view.Settings.RepairDelay
+	}
+	return slices.Min(delays)
 }
 
 // assessStop allows the stop if every partition that the nodes hold has N verified copies now, if
@@ -47,9 +64,7 @@ func (r *Runner) AssessStop(ctx context.Context, ids []model.NodeID) (*statusapi
 func assessStop(view View, fleet fleetReport, ids, silentIDs []model.NodeID) *statusapi.StopAssessment {
 	placementMap, replicaCount := view.Map, view.Map.GetReplicaCount()
 	absentIDs := slices.Concat(ids, silentIDs)
-	assessment := &statusapi.StopAssessment{
-		RemainingCopies: replicaCount, RepairDelaySeconds: view.Settings.RepairDelay.Seconds(),
-	}
+	assessment := &statusapi.StopAssessment{RemainingCopies: replicaCount}
 	degradedCount, unavailableCount := 0, 0
 	for partition := range placementMap.Partitions() {
 		copyCount := placementMap.MeasureRedundancy(partition, silentIDs...).CopyCount

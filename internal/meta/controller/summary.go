@@ -10,20 +10,14 @@ import (
 // Summarize derives from the rest of the status what clients experience, the safety, the failures
 // tolerated, the traffic and the advice.
 func Summarize(status *statusapi.Status) {
-	voterCount, liveVoterCount := 0, 0
-	for _, node := range status.MetaNodes {
-		if node.Role != "learner" {
-			voterCount++
-			if !isFaultyMember(node) {
-				liveVoterCount++
-			}
-		}
-	}
-	// A learner is a member that cannot vote yet, whether it is up or not.
-	isGroupWhole := liveVoterCount == len(status.MetaNodes)
+	voters, liveVoters := listVoters(status)
 	minCopyCount := slices.IndexFunc(status.Partitions.ByCopyCount, func(count int) bool { return count > 0 })
 	status.FailuresTolerated = statusapi.FailuresTolerated{
-		DataNodes: max(0, minCopyCount-1), MetaNodes: max(0, countSpareVoters(liveVoterCount, voterCount)),
+		DataNodes: max(0, minCopyCount-1), MetaNodes: max(0, countSpareVoters(len(liveVoters), len(voters))),
+	}
+	// A partition that has never had an owner has no blob, and therefore counts as having all its copies.
+	if !slices.ContainsFunc(status.DataNodes, isHolder) {
+		status.FailuresTolerated.DataNodes = 0
 	}
 	if status.Groups != nil {
 		status.FailuresTolerated.DataNodes = min(status.FailuresTolerated.DataNodes, status.Groups.ToleratedNodes)
@@ -31,8 +25,8 @@ func Summarize(status *statusapi.Status) {
 	switch {
 	case minCopyCount == 0 || status.Partitions.Writable == 0 || lacksLogQuorum(status), status.Groups.IsUnavailable():
 		status.Safety = statusapi.SafetyUnavailable
-	case minCopyCount < status.ReplicaCount || status.Partitions.UnderSpread > 0 || !isGroupWhole,
-		status.HasRecoveryGap, status.LacksLogCopies, status.LogNodes.IsDegraded(), status.Groups.IsDegraded():
+	case minCopyCount < status.ReplicaCount || status.Partitions.UnderSpread > 0,
+		len(status.ListMetadataFaults()) > 0, status.Groups.IsDegraded():
 		status.Safety = statusapi.SafetyDegraded
 	case slices.ContainsFunc(status.DataNodes, isUnreportedHolder):
 		status.Safety = statusapi.SafetyUnknown
@@ -48,9 +42,11 @@ func Summarize(status *statusapi.Status) {
 	status.Advice = listAdvice(status)
 }
 
+func isHolder(node statusapi.DataNodeStatus) bool { return node.VnodeCount+node.RetainedVnodes > 0 }
+
 // isUnreportedHolder reports whether the node's copies count only on the word of an earlier leader.
 func isUnreportedHolder(node statusapi.DataNodeStatus) bool {
-	return !node.IsUsageKnown && !hasFailed(node) && node.VnodeCount+node.RetainedVnodes > 0
+	return !node.IsUsageKnown && !hasFailed(node) && isHolder(node)
 }
 
 func assessClientService(status *statusapi.Status) statusapi.ClientService {

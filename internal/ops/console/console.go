@@ -35,6 +35,12 @@ type Cluster interface {
 	LocateObject(ctx context.Context, bucket, key string) (*fsck.Location, error)
 }
 
+// statusReport is the JSON that the page polls.
+type statusReport struct {
+	*statusapi.Status
+	MetadataFaults []string `json:"metadata_faults,omitempty"`
+}
+
 // Handler serves the page at /TOKEN/, and refuses every request whose path lacks the token.
 type Handler struct {
 	token   string
@@ -67,7 +73,11 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Redirect(writer, request, "/"+h.token+"/", http.StatusFound)
 	case name == "status":
 		status, err := h.status.getValue(request.Context(), h.cluster.ReadStatus)
-		writeResult(writer, status, err)
+		report := statusReport{Status: status}
+		if err == nil {
+			report.MetadataFaults = status.ListMetadataFaults()
+		}
+		writeResult(writer, report, err)
 	case name == "buckets":
 		buckets, err := h.buckets.getValue(request.Context(), h.cluster.ListBuckets)
 		writeResult(writer, buckets, err)

@@ -73,7 +73,7 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 		c.copies[id] = map[model.BlobID]wire.CopyState{}
 		_, address := rpctest.StartServer(t, credentials, func(server *rpc.Server) { c.registerNode(server, id) })
 		c.nodes = append(c.nodes, &ring.Node{
-			ID: id, Registration: ring.Registration{
+			ID: id, Incarnation: 1, Registration: ring.Registration{
 				Name: fmt.Sprintf("data-%d", id), Address: address, Disk: model.DiskID(id),
 			},
 		})
@@ -88,13 +88,15 @@ func (c *fakeCluster) setOwners(ids ...model.NodeID) {
 	}
 	for id := range model.PartitionID(testPartitionCount) {
 		delta.Partitions = append(delta.Partitions, &ring.Partition{
-			ID: id, Owners: []ring.Owner{{Node: ids[0]}, {Node: ids[1]}, {Node: ids[2]}},
+			ID: id, Owners: []ring.Owner{
+				{Node: ids[0], Confirmed: 1}, {Node: ids[1], Confirmed: 1}, {Node: ids[2], Confirmed: 1},
+			},
 		})
 	}
 	for slot := range testCode.GetSlotCount() {
 		delta.Partitions = append(delta.Partitions, &ring.Partition{
 			ID: model.GroupID(0).GetSlotPartition(slot), Code: testCode,
-			Owners: []ring.Owner{{Node: model.NodeID(slot + 1)}},
+			Owners: []ring.Owner{{Node: model.NodeID(slot + 1), Confirmed: 1}},
 		})
 	}
 	var err error
@@ -249,6 +251,7 @@ func (c *fakeCluster) answerQuery(query indexquery.Query) (result indexquery.Que
 		page, next := listPage(c.rows, wire.CopyPosition{Partition: id, ID: query.Partition.From},
 			id+1, min(query.Partition.Limit, testPageSize))
 		result.Partition = &indexquery.PartitionPage{Record: *c.placementMap.GetPartition(id), Blobs: page}
+		result.Partition.Holders, _ = c.placementMap.AppendReadOrder(nil, &result.Partition.Record)
 		if next != nil {
 			result.Partition.Next = &next.ID
 		}

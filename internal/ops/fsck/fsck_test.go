@@ -134,6 +134,15 @@ func TestTurningCollectionOffMakesNoRecentCopyAnOrphan(t *testing.T) {
 	requireCounts(t, c, 10, counts{objects: 1, pending: 3, orphans: 1})
 }
 
+func TestFormerOwnersCopyIsNoOrphanWhileAnOwnerIsDown(t *testing.T) {
+	c := startFakeCluster(t)
+	c.copies[4][c.addObject("moved", 1)[0]] = wire.CopyPresent
+	requireCounts(t, c, 10, counts{objects: 1, orphans: 1})
+	c.nodes[0].Health.IsDown = true
+	c.setOwners(1, 2, 3)
+	requireCounts(t, c, 10, counts{objects: 1, pending: 1})
+}
+
 func TestVersionIsLostOnlyIfNoNodeHasItsBlob(t *testing.T) {
 	c := startFakeCluster(t)
 	moved, lost := c.addObject("moved", 1)[0], c.addObject("lost", 2)[1]

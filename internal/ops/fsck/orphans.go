@@ -270,7 +270,8 @@ func (a *audit) recheckSuspects(ctx context.Context, placementMap *ring.Map, sus
 		blob.nodes = blob.selectNodes(isStored)
 		if len(page.Blobs) > 0 && page.Blobs[0].ID == blob.ref.ID {
 			blob.nodes = slices.DeleteFunc(blob.nodes, func(node model.NodeID) bool {
-				return page.Record.IsHolder(node) || !a.report.CollectionEnabled
+				return page.Record.IsHolder(node) || !a.report.CollectionEnabled ||
+					page.IsGroupAtRisk || !page.HasAllCopies()
 			})
 		}
 		if len(blob.nodes) == 0 {

@@ -6,13 +6,18 @@ import "go.etcd.io/raft/v3"
 //
 // Raft compares only logs, but a new leader answers nothing until it has applied its whole log. A member appends
 // several times as fast as it applies, so one with a complete log can be minutes away from that.
-type commitSamples [maxApplyLagTicks]uint64
+type commitSamples [maxPromotionLagTicks]uint64
 
-func (c *Core) sampleCommitIndex() { c.commitSamples[c.now%maxApplyLagTicks] = c.state.Commit }
+func (c *Core) sampleCommitIndex() { c.commitSamples[c.now%len(c.commitSamples)] = c.state.Commit }
 
-// hasApplyLag reports whether appliedIndex precedes the oldest of the commit samples.
+// getSampledCommit returns the oldest of the last sampleCount commit samples.
+func (c *Core) getSampledCommit(sampleCount int) uint64 {
+	return c.commitSamples[(c.now+1+len(c.commitSamples)-sampleCount)%len(c.commitSamples)]
+}
+
+// hasApplyLag reports whether appliedIndex precedes the commit index of maxApplyLagTicks ago.
 func (c *Core) hasApplyLag(appliedIndex uint64) bool {
-	return appliedIndex < c.commitSamples[(c.now+1)%maxApplyLagTicks]
+	return appliedIndex < c.getSampledCommit(maxApplyLagTicks)
 }
 
 // transferIfApplyLags replaces a leader that was elected with an apply lag, because no other log was as long.

@@ -348,6 +348,13 @@ func newNoMemberError(name string) error {
 	return model.Errorf(model.CodeNotFound, "the metadata group has no member named %q", name)
 }
 
+// isBehind reports whether another member is reachable, and trails the commits by more than a learner may at its
+// promotion. Its report stands in for progress.Match, which a new leader does not know.
+func (c *Core) isBehind(id uint64, progress tracker.Progress) bool {
+	return id != c.state.ID && c.isReachable(id) &&
+		max(progress.Match, c.getPeer(id).report.Applied.Index) < c.getSampledCommit(maxPromotionLagTicks)
+}
+
 // ListMembers returns the leader's view of the group.
 func (c *Core) ListMembers() ([]wire.MemberStatus, error) {
 	if c.role != raft.StateLeader {
@@ -369,6 +376,8 @@ func (c *Core) ListMembers() ([]wire.MemberStatus, error) {
 			IsCorrupt:           report.IsCorrupt,
 			HasDiverged:         c.hasDiverged(report),
 			LagEntries:          c.state.Commit - min(c.state.Commit, progress[member.ID].Match),
+			IsBehind:            c.isBehind(member.ID, progress[member.ID]),
+			SnapshotError:       report.SnapshotError,
 			AppliedIndex:        report.Applied.Index,
 			Checksum:            report.Checksum,
 			IsComputingChecksum: report.IsComputingChecksum,

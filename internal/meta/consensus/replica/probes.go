@@ -105,6 +105,7 @@ func (c *Core) GetReport() wire.MemberReport {
 		MembershipIndex:     c.record.MembershipIndex,
 		Members:             c.record.Members,
 		IsStalled:           c.isStalled(),
+		SnapshotError:       c.snapshot.fetchError,
 		IsDiskLow:           c.health.isDiskLow,
 		Checksum:            c.health.checksums.last,
 		IsComputingChecksum: c.health.checksums.isComputing(),

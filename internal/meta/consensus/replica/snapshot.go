@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"strings"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,6 +31,8 @@ type snapshotState struct {
 	isFetching, isInstalling bool
 	retryAt                  int
 	source                   snapshotSource
+	// fetchError is the cause of the last fetch's failure, or empty.
+	fetchError string
 	// staged describes the complete checkpoint in the staged directory.
 	staged *Record
 	// olderOfferCount counts the offers that were older than staged.
@@ -110,8 +113,9 @@ func (c *Core) filterSnapshotOffer(message *raftpb.Message) bool {
 
 // CompleteFetch takes the outcome of the copy that Output.FetchAddress asked for.
 func (c *Core) CompleteFetch(staged Record, err error) {
-	c.snapshot.isFetching = false
+	c.snapshot.isFetching, c.snapshot.fetchError = false, ""
 	if err != nil {
+		c.snapshot.fetchError = strings.ToValidUTF8(err.Error(), "?")
 		c.config.Logger.Warn("the snapshot transfer failed and will be resumed", "error", err)
 		c.snapshot.retryAt = c.now + fetchRetryTicks
 		c.snapshot.source.recordFailure(c.now, err)

@@ -22,10 +22,10 @@ import {
  *   sent_bytes_per_second: number}} KeyTraffic
  * @typedef {{name: string, up: boolean, zone: string, traffic: Traffic, busiest_keys?: KeyTraffic[]}} Gateway
  * @typedef {{leader: string, safety: string, clients: {reads: Service, writes: Service}, advice: Advice[],
- *   meta_nodes: {name: string, role: string, up: boolean, zone?: string, lag_entries: number}[]}} Outage
+ *   meta_nodes: {name: string, role: string, up: boolean, problem?: string, zone?: string, lag_entries: number}[]}} Outage
  * @typedef {Outage & {epoch: number, replicas: number, traffic: Traffic, leader_is_new: boolean,
  *   space: import("./fleet.js").Space, mirrors: Mirror[] | null, event_destinations: EventDestination[] | null,
- *   failures_tolerated: {data_nodes: number, meta_nodes: number},
+ *   failures_tolerated: {data_nodes: number, meta_nodes: number}, recoverable: boolean, metadata_faults?: string[],
  *   domain_losses?: {domain: string, tolerated: boolean, reason: string}[],
  *   erasure_coding?: {code: string, obstacle: string, coded_fraction: number, queued_blobs: number},
  *   stripe_groups?: {total: number, incomplete: number, unreadable: number},
@@ -54,6 +54,7 @@ const movementHeadlines = { settled: "Settled", idle: "Nothing is moving", movin
 /** @type {Record<string, string>} */
 const correctionPrefixes = {
   unneeded: "Even: ", steering: "Uneven, so uploads favour the emptier nodes: ", moving: "Uneven, so vnodes move: ",
+  blocked: "Uneven until the planned moves can run: ",
   waiting: "Uneven until no node is down or full: ", impossible: "Too few objects to be even: ",
 };
 
@@ -87,6 +88,8 @@ function renderSafety(status) {
     spread.failure_domain && `Each is in at least ${formatCount(spread.verified_domain_count, spread.failure_domain)}` +
       (partitions.under_spread > 0 ? ", which is too few" : ""),
     ...describeCoding(status),
+    ...(status.metadata_faults ?? []).map((fault) => fault[0].toUpperCase() + fault.slice(1)),
+    status.recoverable ? "" : "The index is not recoverable from the data nodes now",
     `Can lose ${formatCount(tolerated.data_nodes, "more data node")}, ${formatCount(tolerated.meta_nodes, "Raft member")}`,
     ...(losses ?? []).map(({ domain, reason }) => (reason ? `Cannot lose a ${domain}: ${reason}` : `Can lose a ${domain}`)),
   ];
@@ -201,7 +204,7 @@ function renderCommon(status) {
   renderAdvice(status.advice);
   setChildren("members", ...createRows(["Name", "Role", "Lag in entries"], status.meta_nodes.map((member) => {
     const state = member.up ? member.role || "up" : "down";
-    return { state, cells: [member.name, state, member.up && member.role ? formatNumber(member.lag_entries) : "–"] };
+    return { state: member.up && member.problem ? "degraded" : state, cells: [member.name, state, member.up && member.role ? formatNumber(member.lag_entries) : "–"] };
   })));
   for (const section of document.querySelectorAll("[data-needs-leader]")) {
     section.toggleAttribute("hidden", !status.leader);
@@ -248,8 +251,13 @@ function renderUnknown(reason, advice) {
   renderOutage({ leader: "", safety: "unknown", clients: { reads: service, writes: service }, meta_nodes: [], advice: [advice] });
 }
 
-/** Expires the last status. */
-let expiryTimer = 0;
+/** Returns the timer that reports a missing status. @type {(delayMilliseconds: number) => number} */
+const scheduleExpiry = (delayMilliseconds) => setTimeout(renderUnknown, delayMilliseconds, "no answer yet", {
+  problem: `no status of the last ${statusLifetimeMilliseconds / 1000} s has arrived`, remedy: "wait for the cause to appear here",
+});
+
+/** Expires the last status, or the wait for the first. */
+let expiryTimer = scheduleExpiry(statusLifetimeMilliseconds);
 
 /** @returns {Promise<void>} */
 async function pollStatus() {
@@ -262,9 +270,7 @@ async function pollStatus() {
       (status.leader ? renderStatus : renderOutage)(status);
       setChildren("updated", `Updated ${new Date().toLocaleTimeString()}`);
     }
-    expiryTimer = setTimeout(renderUnknown, statusLifetimeMilliseconds - ageMilliseconds, "no answer yet", {
-      problem: `no status of the last ${statusLifetimeMilliseconds / 1000} s has arrived`, remedy: "wait for the cause to appear here",
-    });
+    expiryTimer = scheduleExpiry(statusLifetimeMilliseconds - ageMilliseconds);
   } catch (error) {
     renderUnknown("the console does not answer", {
       problem: `no current status: ${formatError(error)}`, remedy: "start the console and open its new URL", command: "photostore console",

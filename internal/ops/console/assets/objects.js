@@ -57,6 +57,12 @@ function describeLocation({
   ];
 }
 
+// An answer, even one that has yet to arrive, belongs to the bucket and the key that were submitted.
+getElement("lookup").oninput = () => {
+  lookupCount++;
+  setChildren("lookup-result");
+};
+
 getElement("lookup").onsubmit = async (event) => {
   event.preventDefault();
   const lookupNumber = ++lookupCount;
