@@ -12,4 +12,7 @@ The command and the manual now say that such copies must be repeated. An exact r
 Reading the copies from the recovery log was considered too. It helps only where the log has survived, and an exact restore then keeps them anyway. The key of a copy whose entry is in the gap is on no disk,
 so no change to the salvage alone can return it.
 
+Two histories that copy one photo to different keys, and then lose that entry, leave the same disks. So only a write for each copy removes the loss completely.
+The copies before the gap survive `restore --accept-loss` without a directory. Those after it could be read from the later segments and frames. That needs a second reader of the commands, which must run before the new lineage overwrites the tail files, and was not built.
+
 **Test.** `TestKnownBugCopyAfterTheBackupIsNotSalvaged`, which is expected to fail.

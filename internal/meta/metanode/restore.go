@@ -57,6 +57,7 @@ func newRestorer(n *node, cacheBytes int64, server *rpc.Server) *restorer {
 }
 
 func (r *restorer) handleAnnouncement(_ context.Context, announcement *wire.DiskAnnouncement) (*rpc.Empty, error) {
+	r.commits.ObserveAnnouncement(announcement)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.announcedAt[*announcement] = time.Now()
