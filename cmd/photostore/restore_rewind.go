@@ -243,10 +243,7 @@ func (c rewindCluster) CopyObject(ctx context.Context, request rewind.Copy) erro
 
 func (c rewindCluster) OpenExportBucket(ctx context.Context, name string, mayCreate bool) (*model.Bucket, error) {
 	if !mayCreate {
-		bucket, err := indexread.FindBucket(ctx, c.Client, salvage.FormatExportBucketName(name))
-		if bucket == nil || err != nil {
-			return nil, err
-		}
+		return salvage.FindExportBucket(ctx, c.Client, name)
 	}
 	return salvage.EnsureExportBucket(ctx, c.Client, name)
 }

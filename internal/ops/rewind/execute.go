@@ -25,6 +25,8 @@ type bucketRewinder struct {
 
 	exportMutex  sync.Mutex
 	exportBucket *model.Bucket
+	// isExportPrepared means that exportBucket was opened with mayCreate.
+	isExportPrepared bool
 }
 
 // source is the manifest from which a version's bytes are copied, or why they cannot be.
@@ -314,8 +316,9 @@ func (k keyRewinder) readExportedVersions(ctx context.Context, mayCreate bool) (
 func (b *bucketRewinder) openExportBucket(ctx context.Context, mayCreate bool) (_ *model.Bucket, err error) {
 	b.exportMutex.Lock()
 	defer b.exportMutex.Unlock()
-	if b.exportBucket == nil {
+	if b.exportBucket == nil || (mayCreate && !b.isExportPrepared) {
 		b.exportBucket, err = b.cluster.OpenExportBucket(ctx, b.bucket.Name, mayCreate)
+		b.isExportPrepared = mayCreate
 	}
 	return b.exportBucket, err
 }

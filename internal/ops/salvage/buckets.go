@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
+	"photostore/internal/gateway/s3/policy"
 	"photostore/internal/ops/indexread"
 )
 
@@ -40,10 +42,14 @@ type bucketCache struct {
 	mutex sync.Mutex
 	// buckets has nil for a name that does not exist.
 	buckets map[string]*model.Bucket
+
+	// preparationMutex guards preparedBuckets, which holds the results of ensureOwnBucket.
+	preparationMutex sync.Mutex
+	preparedBuckets  map[string]*model.Bucket
 }
 
 func newBucketCache(index *metaclient.Client) *bucketCache {
-	return &bucketCache{index: index, buckets: map[string]*model.Bucket{}}
+	return &bucketCache{index: index, buckets: map[string]*model.Bucket{}, preparedBuckets: map[string]*model.Bucket{}}
 }
 
 func (c *bucketCache) findBucket(ctx context.Context, name string) (*model.Bucket, error) {
@@ -68,28 +74,71 @@ func (c *bucketCache) listVersions(ctx context.Context, bucketName, key string) 
 	return indexread.ReadKey(ctx, c.index, bucket, key)
 }
 
+// reloadBucket is findBucket after a change.
+func (c *bucketCache) reloadBucket(ctx context.Context, name string) (*model.Bucket, error) {
+	c.mutex.Lock()
+	delete(c.buckets, name)
+	c.mutex.Unlock()
+	return c.findBucket(ctx, name)
+}
+
 // ensureOwnBucket returns the bucket with name, which it creates if there is none. Only salvage may have created it.
-func (c *bucketCache) ensureOwnBucket(ctx context.Context, name string) (*model.Bucket, error) {
+// It then has the Deny statements of the bucket sourceName, whose objects it takes.
+func (c *bucketCache) ensureOwnBucket(ctx context.Context, name, sourceName string) (*model.Bucket, error) {
+	c.preparationMutex.Lock()
+	defer c.preparationMutex.Unlock()
+	if bucket := c.preparedBuckets[name]; bucket != nil {
+		return bucket, nil
+	}
 	bucket, err := c.findBucket(ctx, name)
 	for bucket == nil && err == nil {
 		template := &model.Bucket{Name: name, Creator: bucketCreator, Versioning: model.VersioningEnabled}
 		_, err = c.index.Commit(ctx, indexcmd.Command{CreateBucket: template})
 		if err == nil || model.CodeOf(err) == model.CodeBucketExists {
-			c.mutex.Lock()
-			delete(c.buckets, name)
-			c.mutex.Unlock()
-			bucket, err = c.findBucket(ctx, name)
+			bucket, err = c.reloadBucket(ctx, name)
 		}
 	}
-	switch {
-	case err != nil:
-		return nil, err
-	case !HoldsCopies(bucket):
-		return nil, fmt.Errorf("salvage did not create the bucket %q, and does not write to it; "+
-			"move its objects and delete it", name)
-	case bucket.Versioning != model.VersioningEnabled:
-		return nil, fmt.Errorf(
-			"the bucket %q does not have versioning enabled, so a write could replace an object", name)
+	if err == nil {
+		err = checkOwnBucket(bucket)
 	}
+	if err == nil {
+		err = c.copyDenials(ctx, bucket, sourceName)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.preparedBuckets[name] = bucket
 	return bucket, nil
+}
+
+func checkOwnBucket(bucket *model.Bucket) error {
+	switch {
+	case !HoldsCopies(bucket):
+		return fmt.Errorf("salvage did not create the bucket %q, and does not write to it; "+
+			"move its objects and delete it", bucket.Name)
+	case bucket.Versioning != model.VersioningEnabled:
+		return fmt.Errorf("the bucket %q does not have versioning enabled, so a write could replace an object",
+			bucket.Name)
+	}
+	return nil
+}
+
+// copyDenials keeps an access key with rights on all buckets from reading in bucket what sourceName denies to it.
+func (c *bucketCache) copyDenials(ctx context.Context, bucket *model.Bucket, sourceName string) error {
+	source, err := c.findBucket(ctx, sourceName)
+	if source == nil || err != nil {
+		return err
+	}
+	copied := policy.BucketCopy{Name: bucket.Name, HasKeySuffixes: strings.HasPrefix(bucket.Name, fragmentBucketPrefix)}
+	own := bucket.Documents[model.DocumentPolicy]
+	document, err := copied.AddDenials(own, source.Documents[model.DocumentPolicy])
+	if err == nil && !bytes.Equal(document, own) {
+		_, err = c.index.Commit(ctx, indexcmd.Command{UpdateBucket: &indexcmd.UpdateBucket{
+			Bucket: bucket.ID, DocumentKind: model.DocumentPolicy, Document: document, IsPrivatePolicy: true,
+		}})
+	}
+	if err != nil {
+		return fmt.Errorf("copy the Deny statements of the bucket %q to %q: %w", sourceName, bucket.Name, err)
+	}
+	return nil
 }

@@ -225,7 +225,7 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 		isWritten := false
 		copies := append([]*upload{found}, found.duplicates...)
 		if !slices.ContainsFunc(copies, func(u *upload) bool { return exportedIDs[destination][u.id] }) {
-			err := s.writeAnyUpload(ctx, copies, destinationBucket, destinationKey)
+			err := s.writeAnyUpload(ctx, copies, bucket, destinationBucket, destinationKey)
 			if isWritten = err == nil && s.WriteVersion != nil; !isWritten {
 				s.recordFailure(bucket, key, err)
 			}
@@ -236,11 +236,11 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 }
 
 // writeAnyUpload exports the first of copies that can be read.
-func (s *salvager) writeAnyUpload(ctx context.Context, copies []*upload, bucketName, key string) error {
+func (s *salvager) writeAnyUpload(ctx context.Context, copies []*upload, sourceName, bucketName, key string) error {
 	if s.WriteVersion == nil {
 		return nil
 	}
-	bucket, err := s.buckets.ensureOwnBucket(ctx, bucketName)
+	bucket, err := s.buckets.ensureOwnBucket(ctx, bucketName, sourceName)
 	if err != nil {
 		return err
 	}

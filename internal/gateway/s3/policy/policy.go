@@ -43,13 +43,18 @@ type statement struct {
 	conditions       []condition
 }
 
+type policyDocument struct {
+	Version, ID string
+	Statement   oneOrMany[statementDocument]
+}
+
 type statementDocument struct {
-	Sid                     string
+	Sid                     string `json:",omitempty"`
 	Effect                  string
-	Principal, NotPrincipal json.RawMessage
-	Action, NotAction       oneOrMany[string]
-	Resource, NotResource   oneOrMany[string]
-	Condition               map[string]json.RawMessage
+	Principal, NotPrincipal json.RawMessage            `json:",omitempty"`
+	Action, NotAction       oneOrMany[string]          `json:",omitempty"`
+	Resource, NotResource   oneOrMany[string]          `json:",omitempty"`
+	Condition               map[string]json.RawMessage `json:",omitempty"`
 }
 
 // oneOrMany is a JSON array, or one element without the brackets.
@@ -89,10 +94,7 @@ func ParseBucketPolicy(data []byte, bucket string) (*Policy, error) {
 func ParseIdentityPolicy(data []byte) (*Policy, error) { return new(parser).parseDocument(data) }
 
 func (p *parser) parseDocument(data []byte) (*Policy, error) {
-	var document struct {
-		Version, ID string
-		Statement   oneOrMany[statementDocument]
-	}
+	var document policyDocument
 	if err := jsondoc.Validate(data); err != nil {
 		return nil, newMalformedError("the policy is not valid: %s", err)
 	}
