@@ -1,11 +1,13 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -117,8 +119,12 @@ func (c *Cluster) ConnectMetadata() (*metaclient.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	id, err := strconv.ParseUint(cmp.Or(layout.ClusterID, "0"), 16, 64)
+	if err != nil {
+		return nil, fmt.Errorf("cluster_id of the layout: %w", err)
+	}
 	return metaclient.New(metaclient.Config{
-		Addresses: layout.ListAddresses(RoleMeta, ""), Credentials: credentials,
+		Addresses: layout.ListAddresses(RoleMeta, ""), Credentials: credentials.ForCluster(model.ClusterID(id)),
 	}), nil
 }
 
