@@ -11,7 +11,6 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
-	"photostore/internal/gateway/s3/policy"
 	"photostore/internal/ops/indexread"
 )
 
@@ -129,9 +128,9 @@ func (c *bucketCache) copyDenials(ctx context.Context, bucket *model.Bucket, sou
 	if source == nil || err != nil {
 		return err
 	}
-	copied := policy.BucketCopy{Name: bucket.Name, HasKeySuffixes: strings.HasPrefix(bucket.Name, fragmentBucketPrefix)}
+	copied := bucketCopy{name: bucket.Name, hasKeySuffixes: strings.HasPrefix(bucket.Name, fragmentBucketPrefix)}
 	own := bucket.Documents[model.DocumentPolicy]
-	document, err := copied.AddDenials(own, source.Documents[model.DocumentPolicy])
+	document, err := copied.addDenials(own, source.Documents[model.DocumentPolicy])
 	if err == nil && !bytes.Equal(document, own) {
 		_, err = c.index.Commit(ctx, indexcmd.Command{UpdateBucket: &indexcmd.UpdateBucket{
 			Bucket: bucket.ID, DocumentKind: model.DocumentPolicy, Document: document, IsPrivatePolicy: true,

@@ -43,18 +43,13 @@ type statement struct {
 	conditions       []condition
 }
 
-type policyDocument struct {
-	Version, ID string
-	Statement   oneOrMany[statementDocument]
-}
-
 type statementDocument struct {
-	Sid                     string `json:",omitempty"`
+	Sid                     string
 	Effect                  string
-	Principal, NotPrincipal json.RawMessage            `json:",omitempty"`
-	Action, NotAction       oneOrMany[string]          `json:",omitempty"`
-	Resource, NotResource   oneOrMany[string]          `json:",omitempty"`
-	Condition               map[string]json.RawMessage `json:",omitempty"`
+	Principal, NotPrincipal json.RawMessage
+	Action, NotAction       oneOrMany[string]
+	Resource, NotResource   oneOrMany[string]
+	Condition               map[string]json.RawMessage
 }
 
 // oneOrMany is a JSON array, or one element without the brackets.
@@ -94,7 +89,10 @@ func ParseBucketPolicy(data []byte, bucket string) (*Policy, error) {
 func ParseIdentityPolicy(data []byte) (*Policy, error) { return new(parser).parseDocument(data) }
 
 func (p *parser) parseDocument(data []byte) (*Policy, error) {
-	var document policyDocument
+	var document struct {
+		Version, ID string
+		Statement   oneOrMany[statementDocument]
+	}
 	if err := jsondoc.Validate(data); err != nil {
 		return nil, newMalformedError("the policy is not valid: %s", err)
 	}

@@ -1,4 +1,4 @@
-package policy
+package salvage
 
 import (
 	"bytes"
@@ -7,16 +7,36 @@ import (
 	"strings"
 )
 
-// BucketCopy describes a bucket that holds copies of the objects of another.
-type BucketCopy struct {
-	Name string
-	// HasKeySuffixes means that each key is that of the original, a slash and further text.
-	HasKeySuffixes bool
+const arnPrefix = "arn:aws:s3:::"
+
+// policyStatement has every member that a gateway accepts.
+type policyStatement struct {
+	Sid                                                   string `json:",omitempty"`
+	Effect                                                string
+	Principal, NotPrincipal, Action, NotAction, Condition json.RawMessage   `json:",omitempty"`
+	Resource, NotResource                                 oneOrMany[string] `json:",omitempty"`
 }
 
-// AddDenials returns the bucket policy own with the Deny statements of the bucket policy source, rewritten for c. Both
+// oneOrMany is a JSON array, or one element without the brackets.
+type oneOrMany[T any] []T
+
+func (list *oneOrMany[T]) UnmarshalJSON(data []byte) error {
+	if data[0] != '[' {
+		data = slices.Concat([]byte("["), data, []byte("]"))
+	}
+	return json.Unmarshal(data, (*[]T)(list))
+}
+
+// bucketCopy describes a bucket that holds copies of the objects of another.
+type bucketCopy struct {
+	name string
+	// hasKeySuffixes means that each key is that of the original, a slash and further text.
+	hasKeySuffixes bool
+}
+
+// addDenials returns the bucket policy own with the Deny statements of the bucket policy source, rewritten for c. Both
 // are valid or empty. The result is own if that has them all. A statement may deny more in c than in its source.
-func (c BucketCopy) AddDenials(own, source []byte) ([]byte, error) {
+func (c bucketCopy) addDenials(own, source []byte) ([]byte, error) {
 	statements, err := decodeStatements(own)
 	if err != nil {
 		return nil, err
@@ -41,33 +61,33 @@ func (c BucketCopy) AddDenials(own, source []byte) ([]byte, error) {
 	if len(encodings) == len(statements) {
 		return own, nil
 	}
-	return encodeJSON(map[string]any{"Version": currentVersion, "Statement": encodings}), nil
+	return encodeJSON(map[string]any{"Version": "2012-10-17", "Statement": encodings}), nil
 }
 
 // mapResources returns patterns that match at least the copies of what resources match. A * in the name of the bucket
 // can also match a part of the key.
-func (c BucketCopy) mapResources(resources []string) (mapped []string) {
+func (c bucketCopy) mapResources(resources []string) (mapped []string) {
 	for _, resource := range resources {
 		name, keyPattern := splitResource(resource)
 		if strings.Contains(name, "*") {
 			keyPattern = "*" + keyPattern
 		}
-		mapped = append(mapped, arnPrefix+c.Name+keyPattern)
-		if c.HasKeySuffixes && keyPattern != "" && !strings.HasSuffix(keyPattern, "*") {
-			mapped = append(mapped, arnPrefix+c.Name+keyPattern+"/*")
+		mapped = append(mapped, arnPrefix+c.name+keyPattern)
+		if c.hasKeySuffixes && keyPattern != "" && !strings.HasSuffix(keyPattern, "*") {
+			mapped = append(mapped, arnPrefix+c.name+keyPattern+"/*")
 		}
 	}
 	return mapped
 }
 
 // mapExemptions returns patterns that match at most the copies of what resources match.
-func (c BucketCopy) mapExemptions(resources []string) (mapped []string) {
+func (c bucketCopy) mapExemptions(resources []string) (mapped []string) {
 	for _, resource := range resources {
 		name, keyPattern := splitResource(resource)
 		if strings.HasSuffix(name, "*") {
 			keyPattern = "*" + keyPattern
 		}
-		mapped = append(mapped, arnPrefix+c.Name+keyPattern)
+		mapped = append(mapped, arnPrefix+c.name+keyPattern)
 	}
 	return mapped
 }
@@ -79,12 +99,12 @@ func splitResource(resource string) (name, keyPattern string) {
 	return name, pattern[len(name):]
 }
 
-func decodeStatements(data []byte) ([]statementDocument, error) {
-	var decoded policyDocument
+func decodeStatements(data []byte) ([]policyStatement, error) {
+	var decoded struct{ Statement oneOrMany[policyStatement] }
 	if len(data) == 0 {
 		return nil, nil
 	}
-	err := decodeStrictly(data, &decoded)
+	err := json.Unmarshal(data, &decoded)
 	return decoded.Statement, err
 }
 
