@@ -132,3 +132,23 @@ func TestCheckpointWithoutAValidCopyIsReplaced(t *testing.T) {
 	c.WaitUntilRecoverable()
 	require.NoError(t, c.checkRestorability(c.commitChange()))
 }
+
+// Without collection, a blob that is pending deletion never leaves its partition.
+func TestReplacedCorruptCheckpointLeavesTheClusterSafe(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3})
+	c.WaitUntilSettled()
+	c.Run("collection", "off")
+	c.CorruptEveryCopy([]byte("S2sTwO"))
+	countCheckpoints := func() int { return strings.Count(c.ReadLog("meta-1"), "stored a checkpoint") }
+	formerCount := countCheckpoints()
+	harness.WaitUntil(t, func() error {
+		c.TryRun("restore", "--dry-run") // Its reads find the corruption.
+		if countCheckpoints() == formerCount {
+			return errors.New("no checkpoint has replaced the corrupt one")
+		}
+		return nil
+	})
+	c.WaitUntilRecoverable()
+	c.WaitUntilSettled()
+	c.Run("collection", "on")
+}

@@ -5,8 +5,8 @@ import (
 	"photostore/internal/cluster/recoverylog"
 )
 
-// RecoveryLogStep changes the recoverylog.Chain. Exactly one field is set. It needs model.Format5.
-// A step that a later one has overtaken fails with model.CodeConflict.
+// RecoveryLogStep changes the recoverylog.Chain. Exactly one of its first five fields is set.
+// It needs model.Format5. A step that a later one has overtaken fails with model.CodeConflict.
 type RecoveryLogStep struct {
 	AddBlob    *AddRecoveryBlob `cbor:"1,keyasint,omitempty"`
 	AddSegment *AddSegment      `cbor:"2,keyasint,omitempty"`
@@ -16,6 +16,9 @@ type RecoveryLogStep struct {
 	// ReleaseGarbage schedules the deletion of some blobs to which the newest segment does not lead. It is Last.Index
 	// of that segment. The recovery log must have stored its AddSegment, so that the frame of this step names it.
 	ReleaseGarbage uint64 `cbor:"5,keyasint,omitempty"`
+	// LostBlobs accompanies ReleaseGarbage from model.Format6 on. Those that the step releases get no grace period, as
+	// with PurgeLostBlobs.
+	LostBlobs []model.BlobID `cbor:"1790,keyasint,omitempty"`
 }
 
 // AddRecoveryBlob enters a blob into the index, for the pending checkpoint or else for a segment.

@@ -17,6 +17,8 @@ const (
 	recheckInterval = 2 * time.Second
 	// checkDelayPerBlob spaces the checks while the placement map keeps changing.
 	checkDelayPerBlob = 100 * time.Microsecond
+	// maxListedLossCount keeps indexcmd.RecoveryLogStep.LostBlobs within 17 kB.
+	maxListedLossCount = 1000
 )
 
 // blobState is what the holders of a blob have answered. The zero value needs no attention.
@@ -48,6 +50,18 @@ func (k *Keeper) assessBlobs() blobState {
 		return audit.findWorstState(blobs)
 	}
 	return blobUnreadable
+}
+
+// listLostBlobs returns at most maxListedLossCount unreleased blobs that the last audit has as blobLost.
+func (k *Keeper) listLostBlobs() (ids []model.BlobID) {
+	blobs, _ := k.Index.ListRecoveryBlobs() // Without them, the lost ones only wait for the grace period.
+	audit := k.blobs.Load()
+	for _, blob := range blobs {
+		if audit != nil && (*audit)[blob.ID] == blobLost && len(ids) < maxListedLossCount {
+			ids = append(ids, blob.ID)
+		}
+	}
+	return ids
 }
 
 // blobAuditor updates Keeper.blobs. The holders answer from their catalogs, which have the corruptions that a read, a

@@ -193,7 +193,11 @@ func (s *segmenter) releaseGarbage(ctx context.Context) error {
 		if !isDue(chain) {
 			break
 		}
-		if err := s.commitStep(ctx, indexcmd.RecoveryLogStep{ReleaseGarbage: chain.Newest.Last.Index}); err != nil {
+		step := indexcmd.RecoveryLogStep{ReleaseGarbage: chain.Newest.Last.Index}
+		if chain.HasGarbage && s.Index.GetState().Format >= model.Format6 {
+			step.LostBlobs = s.listLostBlobs()
+		}
+		if err := s.commitStep(ctx, step); err != nil {
 			return err
 		}
 	}

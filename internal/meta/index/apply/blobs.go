@@ -184,14 +184,18 @@ func (t *Transaction) purgeLostBlobs(command *indexcmd.PurgeLostBlobs) {
 	var kept []model.BlobRef
 	for _, blob := range row.Blobs {
 		if slices.Contains(command.IDs, blob.ID) {
-			t.purgeBlob(blob)
-			t.LostBelow = max(t.LostBelow, blob.ID.GetGeneration()+1)
+			t.purgeLostBlob(blob)
 		} else {
 			kept = append(kept, blob)
 		}
 	}
 	row.Blobs = kept
 	t.setRecord(key, row)
+}
+
+func (t *Transaction) purgeLostBlob(blob model.BlobRef) {
+	t.purgeBlob(blob)
+	t.LostBelow = max(t.LostBelow, blob.ID.GetGeneration()+1)
 }
 
 func (t *Transaction) purgeBlob(blob model.BlobRef) {

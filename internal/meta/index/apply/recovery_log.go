@@ -30,7 +30,7 @@ func (t *Transaction) applyRecoveryLogStep(step *indexcmd.RecoveryLogStep) error
 		chain.Complete, chain.Pending, chain.SegmentBytes = *step.CompleteCheckpoint, 0, 0
 		t.limitReleases(&chain)
 	case step.ReleaseGarbage != 0 && step.ReleaseGarbage == chain.Newest.Last.Index:
-		t.releaseRecoveryGarbage(&chain)
+		t.releaseRecoveryGarbage(&chain, step.LostBlobs)
 	default:
 		return errChainChanged
 	}
@@ -95,7 +95,7 @@ func (t *Transaction) addSegment(chain *recoverylog.Chain, command *indexcmd.Add
 }
 
 // releaseRecoveryGarbage releases up to rows.BlobsPerPurge blobs.
-func (t *Transaction) releaseRecoveryGarbage(chain *recoverylog.Chain) {
+func (t *Transaction) releaseRecoveryGarbage(chain *recoverylog.Chain, lostBlobs []model.BlobID) {
 	segmentLimit := min(chain.Linked.Applied.Index+1, chain.Newest.Last.Index)
 	keys := t.collectRowKeys(nil,
 		rows.TableSegmentBlob.EncodePrefix(), rows.TableSegmentBlob.EncodeNumber(segmentLimit))
@@ -108,7 +108,11 @@ func (t *Transaction) releaseRecoveryGarbage(chain *recoverylog.Chain) {
 	}
 	keys = t.collectRowKeys(keys, lower, rows.ComputePrefixEnd(rows.TableCheckpointBlob.EncodePrefix()))
 	for _, key := range keys {
-		t.scheduleBlobDeletion(t.takeRecoveryBlob(key))
+		if blob := t.takeRecoveryBlob(key); t.Format >= model.Format6 && slices.Contains(lostBlobs, blob.ID) {
+			t.purgeLostBlob(blob)
+		} else {
+			t.scheduleBlobDeletion(blob)
+		}
 	}
 	chain.HasGarbage = len(keys) == rows.BlobsPerPurge
 	count := len(chain.Releases)
