@@ -55,6 +55,10 @@ func TestAttemptRule(t *testing.T) {
 			committed: indexcmd.Attempt{SignedAt: 10, Call: testCall, Number: 2},
 			arriving:  indexcmd.Attempt{SignedAt: 11, Call: testCall, Number: 1},
 		},
+		"attempt before the numbers of a reused ID have wrapped": {
+			committed: indexcmd.Attempt{SignedAt: 11, Call: testCall, Number: 2},
+			arriving:  indexcmd.Attempt{SignedAt: 10, Call: testCall, Number: 65_000}, isRefused: true,
+		},
 		"later change": {
 			committed: indexcmd.Attempt{SignedAt: 12, Fingerprint: 1}, arriving: prompt, keepsKey: true,
 			isRefused: true,

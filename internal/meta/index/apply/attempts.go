@@ -96,6 +96,10 @@ func (t *Transaction) rankAmongRetries(attempt *indexcmd.Attempt, uniqueCall uin
 			return indexcmd.ErrSuperseded
 		}
 	}
+	// The numbers of a client that reuses its ID wrap around, so they order only the attempts of one second.
+	if t.Format >= model.Format6 && uniqueCall == 0 && t.findRetry(attempt.Call, attempt.SignedAt+1).Number != 0 {
+		return indexcmd.ErrSuperseded
+	}
 	switch {
 	case attempt.Number <= 1:
 	case uniqueCall != 0:
