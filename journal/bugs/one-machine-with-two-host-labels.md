@@ -12,5 +12,10 @@
 
 **Test.** `TestMachineWithTwoHostLabelsIsNotCalledExpendable`.
 
-**Still open.** Placement follows the labels, as `TestKnownBugMachineWithTwoHostLabelsHoldsTwoCopies` shows. None of these was built: cloned images share `/etc/machine-id`, the boot ID changes with each reboot and would move data, and
-a NAT address would merge real machines. A mistyped zone or rack on all nodes of a host looks exactly like a new one.
+**Placement.** It still followed the labels. Each data node now states the boot ID of its kernel, and nodes with the same address and the same boot ID are one host, whatever their labels.
+The test is `TestMachineWithTwoHostLabelsHoldsOneCopy`. This needs format 6, and such a cluster then moves the second copies. The warning stays, because the commands select nodes by their labels.
+
+Neither value is enough alone: an address may belong to a NAT or be reused, and clones of a running machine share a boot ID. Cloned images share `/etc/machine-id`, and containers lack it. The boot ID only connects the
+labels, so a reboot moves nothing on a machine with one label. One with two labels counts as two hosts between the registrations of its nodes after a reboot.
+
+**What remains.** Nodes of one machine that also differ in their addresses look like two machines. A mistyped zone or rack on all nodes of a host looks exactly like a new one.

@@ -34,6 +34,7 @@ const UnknownZone DomainID = 0
 //   - Labels are compared after FoldLabel.
 //   - A rack belongs to its zone, so rack names may repeat in different zones.
 //   - A host is its name, whatever its zone and rack: a wrong rack label on one disk does not make a second machine.
+//   - Two names are one host if they are stated on one machine. See mergeHostsOfMachines.
 //   - A node without a host label is a host of its own. One without a rack label is in the rack of the first
 //     labelled node on its host, and a host without any is a rack of its own.
 type DomainPath [LevelCount]DomainID
@@ -102,7 +103,6 @@ func (m *Map) computeDomainPaths() []DomainPath {
 	}
 	usesZones := m.UsesZones()
 	paths, racks := make([]DomainPath, len(m.nodes)+1), make([]string, len(m.nodes)+1)
-	racksByHost := map[DomainID]string{}
 	for node := range m.Nodes() {
 		path := &paths[node.ID]
 		path[LevelHost], path[LevelNode] = DomainID(node.ID), DomainID(node.ID)
@@ -112,6 +112,11 @@ func (m *Map) computeDomainPaths() []DomainPath {
 		if usesZones && node.Zone != "" {
 			path[LevelZone] = findDomain(domainKey{level: LevelZone, label: FoldLabel(node.Zone)}, node)
 		}
+	}
+	m.mergeHostsOfMachines(paths)
+	racksByHost := map[DomainID]string{}
+	for node := range m.Nodes() {
+		path := &paths[node.ID]
 		if racks[node.ID] = FoldLabel(node.getRackInEffect(usesZones)); racksByHost[path[LevelHost]] == "" {
 			racksByHost[path[LevelHost]] = racks[node.ID]
 		}

@@ -92,6 +92,7 @@ func (b *mapBuilder) registerNode(registration Registration, isFull bool) {
 	node = b.editNode(node)
 	b.setGatedFields(node, &registration)
 	registration.Weight, registration.Zone, registration.HasFlash = node.Weight, node.Zone, node.HasFlash
+	registration.BootID = node.BootID
 	node.Registration = registration
 	if isJoining {
 		b.requireZone(node)

@@ -50,6 +50,9 @@ type Registration struct {
 	Zone string `cbor:"640,keyasint,omitempty"`
 	// HasFlash means that the node has a flash cache. Before format 6, it is stored only together with Zone.
 	HasFlash bool `cbor:"643,keyasint,omitempty"`
+	// BootID is equal for processes that run on one kernel, or zero if it is unknown. It is never stored before
+	// format 6.
+	BootID uint64 `cbor:"1871,keyasint,omitempty"`
 }
 
 // Health is the controller's verdict on a node.

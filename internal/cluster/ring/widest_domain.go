@@ -63,5 +63,5 @@ func (b *mapBuilder) build() *Map {
 // hasSameDomains compares every field of two records of one node on which a domainCache depends.
 func hasSameDomains(a, b *Node) bool {
 	return a == b || (a.GetLabels() == b.GetLabels() && a.getRackInEffect(false) == b.getRackInEffect(false) &&
-		a.NeedsZone == b.NeedsZone && a.State == b.State)
+		a.NeedsZone == b.NeedsZone && a.State == b.State && a.BootID == b.BootID && a.Address == b.Address)
 }

@@ -31,11 +31,12 @@ func (m *Map) UsesZones() bool {
 // DelaysZones reports whether the node has no zone, and may hold vnodes now or after its return.
 func (n *Node) DelaysZones() bool { return n.Zone == "" && !n.NeedsZone && !n.IsRemoved() }
 
-// LacksGatedFields reports whether the record of a running process has yet to store the zone or the flash cache that
-// the process states, because it registered under an earlier format.
+// LacksGatedFields reports whether the record of a running process has yet to store the zone, the flash cache or the
+// boot ID that the process states, because it registered under an earlier format.
 func (n *Node) LacksGatedFields(registration *Registration, format model.Format) bool {
 	lacksZone := registration.Zone != "" && registration.Zone != n.Zone
-	return (lacksZone && format >= model.Format5) || (registration.HasFlash != n.HasFlash && format >= model.Format6)
+	lacksOthers := registration.HasFlash != n.HasFlash || registration.BootID != n.BootID
+	return (lacksZone && format >= model.Format5) || (lacksOthers && format >= model.Format6)
 }
 
 func (n *Node) getRackInEffect(usesZones bool) string {
@@ -45,12 +46,15 @@ func (n *Node) getRackInEffect(usesZones bool) string {
 	return n.Rack
 }
 
-// setGatedFields gives a node that editNode returned the flash cache and the zone of its registration. The caller
-// replaces Rack afterwards.
+// setGatedFields gives a node that editNode returned the flash cache, the boot ID and the zone of its registration.
+// The caller replaces Rack afterwards.
 func (b *mapBuilder) setGatedFields(node *Node, registration *Registration) {
 	hasZone := registration.Zone != "" && b.environment.Format >= model.Format5
 	if hasZone || b.environment.Format >= model.Format6 {
 		node.HasFlash = registration.HasFlash
+	}
+	if b.environment.Format >= model.Format6 {
+		node.BootID = registration.BootID
 	}
 	if !hasZone {
 		return

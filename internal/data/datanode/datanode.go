@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"photostore/internal/base/monotonic"
 	"photostore/internal/base/wait"
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
@@ -210,6 +211,7 @@ func newRegistration(config *Config, store *blobstore.Store, listenAddress net.A
 		Zone:     config.Labels.Zone,
 		Rack:     config.Labels.Rack,
 		Host:     config.Labels.Host,
+		BootID:   monotonic.ReadClockID(),
 		HasFlash: config.Flash.Directory != "",
 		Weight:   cmp.Or(config.Weight, capacityWeight),
 	}

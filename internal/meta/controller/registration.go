@@ -64,6 +64,9 @@ func (d *failureDetector) admitProcess(view View, request *wire.HeartbeatRequest
 		}
 		registration.Zone, registration.HasFlash = "", false
 	}
+	if view.State.Format < model.Format6 {
+		registration.BootID = 0
+	}
 	// A disk with an error registers too, because it may hold the only copies. Its next heartbeat marks it as dead.
 	d.queueRegistration(request, registration)
 	return nil, nil

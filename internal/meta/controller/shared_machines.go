@@ -2,7 +2,6 @@ package controller
 
 import (
 	"maps"
-	"net"
 	"slices"
 
 	"photostore/internal/cluster/ring"
@@ -10,12 +9,13 @@ import (
 )
 
 // listSplitMachines returns the addresses, without ports, whose data nodes state different hosts. Such a machine can
-// hold several copies. A cluster on a single machine may label its nodes as it likes.
+// hold several copies until they have moved, or while its nodes differ in their boot IDs.
+// A cluster on a single machine may label its nodes as it likes.
 func listSplitMachines(members []statusapi.DataNodeStatus) []string {
 	hostsByMachine, splitMachines := map[string]string{}, map[string]bool{}
 	for _, node := range members {
-		machine, _, err := net.SplitHostPort(node.Address)
-		if err != nil || net.ParseIP(machine).IsLoopback() {
+		machine := ring.ParseMachineAddress(node.Address)
+		if machine == "" {
 			continue
 		}
 		host := ring.FoldLabel(node.Host)
