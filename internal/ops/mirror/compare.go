@@ -129,11 +129,15 @@ func (d *destination) readListedHeader(ctx context.Context, target location, ref
 }
 
 func isListedKey(listed *string, encoding types.EncodingType, target location) bool {
+	return decodeListedKey(listed, encoding) == target.key
+}
+
+func decodeListedKey(listed *string, encoding types.EncodingType) string {
 	key := aws.ToString(listed)
 	if encoding == types.EncodingTypeUrl {
 		key, _ = url.QueryUnescape(key) // A malformed key becomes empty.
 	}
-	return key == target.key
+	return key
 }
 
 // compareObject compares the bodies only by their ETags, and not at all if object needsSplit.

@@ -28,6 +28,7 @@
 //   - `H`, `A` (bucket and key): That the key is held, and its last action in `held.jsonl`.
 //   - `K` (bucket and key): That a key with a slash has been copied.
 //   - `F` (digest of a key): The count of its retries.
+//   - `N` (digest of a size and an ETag, and the key of a task): That a retry has yet to copy such content.
 //   - `P` (digest of a destination and of a test of its keys): That the test has passed.
 //   - `W`: The keys that were last copied to a store that is no photostore, and a CRC-32 of those last deleted there.
 //   - Any other byte, the lane (due time without `--delete-delay`, and sequence number (8 bytes each, big-endian)): A

@@ -8,6 +8,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
 
 	"photostore/internal/cluster/model"
 )
@@ -24,7 +25,9 @@ func (s *keySync) mayDestroyVersion(source *model.Bucket) bool {
 // After a plain overwrite it stops at the first private version, since the earlier overwrites have covered the rest.
 func (s *keySync) restrictNoncurrentCopies(ctx context.Context) error {
 	stored, _ := s.queue.getState()
-	if stored.HoldReason != "" || s.SkipsACLs || !s.mayHideVersion && !s.mayReplaceVersion {
+	// A hold postpones what only a comparison suggests, because the scan after it repeats that.
+	isNeeded := s.hasHidingTask || stored.HoldReason == "" && (s.mayHideVersion || s.mayReplaceVersion)
+	if !isNeeded || s.SkipsACLs {
 		return nil
 	}
 	ctx, target := s.guardWrites(ctx, s.name.Bucket, stored), s.getTarget()
@@ -33,14 +36,56 @@ func (s *keySync) restrictNoncurrentCopies(ctx context.Context) error {
 			return err
 		}
 	}
-	for version, err := range s.destination.listNoncurrentVersions(ctx, target) {
-		if isRefusal(err) && !isOverload(err) {
-			return nil // The store has no versions, or the access key has no right to them.
-		} else if err != nil {
-			return err
+	return s.destination.restrictVersions(ctx, target, s.mayHideVersion || s.mayBeEqual)
+}
+
+// restrictDeletedKeys is a page of phaseDeletedKeys. It covers the keys behind a delete marker, which no other phase
+// lists. It needs no task, because the mirror never makes a noncurrent version current.
+func (m *mirror) restrictDeletedKeys(ctx context.Context, name, after string) (next keyPage, _ error) {
+	stored, _ := m.queue.getState()
+	if stored.HoldReason != "" || m.SkipsACLs {
+		return next, nil
+	}
+	bucket := m.Buckets[name]
+	input := &s3.ListObjectVersionsInput{Bucket: &bucket, EncodingType: types.EncodingTypeUrl}
+	if after != "" {
+		input.KeyMarker = &after
+	}
+	listCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	page, err := m.destination.client.ListObjectVersions(listCtx, input)
+	if err != nil {
+		return next, ignoreRefusal(err)
+	}
+	group, ctx := errgroup.WithContext(m.guardWrites(ctx, name, stored))
+	group.SetLimit(max(1, m.Concurrency/backgroundDivisor))
+	for _, marker := range page.DeleteMarkers {
+		if target := (location{bucket, decodeListedKey(marker.Key, page.EncodingType)}); aws.ToBool(marker.IsLatest) {
+			group.Go(func() error { return ignoreRefusal(m.destination.restrictVersions(ctx, target, true)) })
 		}
-		wasPublic, err := s.destination.restrictVersion(ctx, target, version)
-		if err != nil || !wasPublic && !s.mayHideVersion && !s.mayBeEqual {
+	}
+	if key := decodeListedKey(page.NextKeyMarker, page.EncodingType); aws.ToBool(page.IsTruncated) && key != after {
+		next.nextKey = key
+	}
+	return next, group.Wait()
+}
+
+// ignoreRefusal returns nil if the store lacks the operation, or the access key has no right to it.
+func ignoreRefusal(err error) error {
+	if isRefusal(err) && !isOverload(err) {
+		return nil
+	}
+	return err
+}
+
+// restrictVersions stops at the first private version, unless visitsAll is set.
+func (d *destination) restrictVersions(ctx context.Context, target location, visitsAll bool) error {
+	for version, err := range d.listNoncurrentVersions(ctx, target) {
+		if err != nil {
+			return ignoreRefusal(err)
+		}
+		wasPublic, err := d.restrictVersion(ctx, target, version)
+		if err != nil || !wasPublic && !visitsAll {
 			return err
 		}
 	}
@@ -52,7 +97,7 @@ func (d *destination) mayHaveVersions(ctx context.Context, bucket string) (bool,
 	hasVersions, isKnown := d.versionedBuckets.Load(bucket)
 	if !isKnown {
 		status, err := d.readVersioning(ctx, bucket)
-		if err != nil && (!isRefusal(err) || isOverload(err)) {
+		if ignoreRefusal(err) != nil {
 			return false, err
 		}
 		hasVersions, _ = d.versionedBuckets.LoadOrStore(bucket, status != "")

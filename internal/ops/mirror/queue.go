@@ -62,6 +62,8 @@ const (
 	rowCopied = 'K'
 	// rowFailed maps the digest of a key with tasks in laneRetries to a failedKey.
 	rowFailed = 'F'
+	// rowRetriedContent marks the task.ContentDigest and the row key of each task that has one.
+	rowRetriedContent = 'N'
 	// rowPassedProbe marks the digest of a probe that the destination has passed.
 	rowPassedProbe = 'P'
 	// rowRecentCopies is the one row of queue.recentCopies.
@@ -105,6 +107,8 @@ type task struct {
 	IsPlainDelete bool `cbor:"1600,keyasint,omitempty"`
 	// MayHideVersion is changelog.ChangedKey.MayHideVersion of any of those commands.
 	MayHideVersion bool `cbor:"1601,keyasint,omitempty"`
+	// ContentDigest, unless zero, is that of the object that a task of laneRetries has yet to copy.
+	ContentDigest uint64 `cbor:"1870,keyasint,omitempty"`
 }
 
 // storedTask is a task that the queue has handed out.
@@ -243,7 +247,10 @@ func (u *update) addTaskAt(selected lane, earliest int64, added task) {
 	if selected == laneRetries {
 		u.countRetries(&added, 1)
 	}
-	u.setRow(encodeTaskKey(selected, dueAt, u.counters.LastSequence), &added)
+	rowKey := encodeTaskKey(selected, dueAt, u.counters.LastSequence)
+	if u.setRow(rowKey, &added); added.ContentDigest != 0 {
+		u.setRow(encodeContentRowKey(added.ContentDigest, rowKey), true)
+	}
 	wait.Notify(u.queue.wakeups[selected])
 }
 
@@ -252,7 +259,9 @@ func (u *update) removeTask(removed storedTask) {
 	if removed.lane == laneRetries {
 		u.countRetries(&removed.task, -1)
 	}
-	u.deleteRow(removed.rowKey)
+	if u.deleteRow(removed.rowKey); removed.ContentDigest != 0 {
+		u.deleteRow(encodeContentRowKey(removed.ContentDigest, removed.rowKey))
+	}
 }
 
 // updateTasks is not synced. A crash can only bring back tasks that were done or replaced.

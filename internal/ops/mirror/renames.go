@@ -3,11 +3,16 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
@@ -36,6 +41,8 @@ func newContentID(size int64, etag string) contentID {
 	return contentID{size, etag}
 }
 
+func (c contentID) computeDigest() uint64 { return xxhash.Sum64String(fmt.Sprint(c.size, " ", c.etag)) }
+
 // pendingUploads knows the content of the changes in laneChanges that precede a delete. A rename is a copy and a
 // delete, and a full destination takes only the delete. The zero value is empty.
 type pendingUploads struct {
@@ -58,7 +65,8 @@ type pendingUpload struct {
 func (s *keySync) requireNoPendingRename(ctx context.Context, source *indexquery.State) error {
 	endSequence := s.lastSequence
 	if s.endsWithDelete {
-		if hasUploads, err := s.refreshPendingUploads(ctx, endSequence); !hasUploads || err != nil {
+		hasUploads, err := s.refreshPendingUploads(ctx, endSequence)
+		if _, counts := s.queue.getState(); !hasUploads && counts.TaskCounts[laneRetries] == 0 || err != nil {
 			return err
 		}
 	}
@@ -81,8 +89,9 @@ func (s *keySync) requireNoPendingRename(ctx context.Context, source *indexquery
 			return err
 		}
 	}
+	content := newContentID(size, strings.Trim(header.Get("ETag"), `W/"`))
 	s.pendingUploads.mutex.Lock()
-	rowKeys := s.pendingUploads.rowKeys[newContentID(size, strings.Trim(header.Get("ETag"), `W/"`))]
+	rowKeys := s.pendingUploads.rowKeys[content]
 	s.pendingUploads.mutex.Unlock()
 	for _, rowKey := range rowKeys {
 		if _, sequence := decodeTaskKey(rowKey); sequence >= endSequence {
@@ -92,7 +101,36 @@ func (s *keySync) requireNoPendingRename(ctx context.Context, source *indexquery
 			return cmp.Or(err, errAwaitsUpload)
 		}
 	}
+	if s.hasHeldTask { // The operator has accepted this delete, which may have to free the space for the retries.
+		return nil
+	}
+	// This comes last, because a task moves from laneChanges to laneRetries in one write.
+	if isPending, err := s.queue.hasRetryOfOtherKey(content, s.name); isPending || err != nil {
+		return cmp.Or(err, errAwaitsUpload)
+	}
 	return nil
+}
+
+func encodeContentRowKey(digest uint64, taskRowKey []byte) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{rowRetriedContent}, digest), taskRowKey...)
+}
+
+// hasRetryOfOtherKey reports whether an upload of content has failed, as at a quota, and will be repeated.
+func (q *queue) hasRetryOfOtherKey(content contentID, name objectName) (isPending bool, err error) {
+	q.mutex.Lock() // A retry that fails again gets another row key.
+	defer q.mutex.Unlock()
+	prefix := encodeContentRowKey(content.computeDigest(), nil)
+	rows, err := q.database.NewIter(
+		&pebble.IterOptions{LowerBound: prefix, UpperBound: append(slices.Clip(prefix), byte(laneCount))})
+	if err != nil {
+		return false, err
+	}
+	for hasRow := rows.First(); hasRow && !isPending && err == nil; hasRow = rows.Next() {
+		var retry *task
+		err = q.readRow(rows.Key()[len(prefix):], &retry)
+		isPending = retry != nil && retry.Name != name
+	}
+	return isPending, errors.Join(err, rows.Close())
 }
 
 // refreshPendingUploads looks up each task before endSequence once.

@@ -90,3 +90,32 @@ func TestRenameAfterAPendingChangeKeepsTheOldName(t *testing.T) {
 		assert.NoError(t, checkRenameAtFullDestination(t, changeOldName), name)
 	}
 }
+
+func TestRenamedObjectKeepsANameAtAQuota(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer func() { stop() }()
+		s.changeSource("obsolete", "obsolete content")
+		s.changeAndWait("old-name", "content")
+		s.runLocked(func() {
+			s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+				if request.Method == http.MethodPut {
+					writer.WriteHeader(http.StatusForbidden)
+				}
+				return request.Method == http.MethodPut
+			}
+		})
+		s.changeAndWait("new-name", "content")
+		stop()
+		s.changeSource("old-name", "")
+		_, stop = s.startMirror(t, m.Directory, 0)
+		s.changeAndWait("obsolete", "")
+		s.runLocked(func() {
+			require.Equal(t, map[string]string{"old-name": "content"}, s.destination)
+			s.interceptRequest = nil
+		})
+		time.Sleep(2 * maxLaneRetryDelay)
+		s.runLocked(func() { require.Equal(t, s.source, s.destination) })
+	})
+}

@@ -45,7 +45,7 @@ func (s *keySync) restrictDelayedCopy(ctx context.Context) (outcome, error) {
 		return outcomeDeletionDelayed, errors.Join(aclErr, err)
 	}
 	status, err := s.destination.readVersioning(ctx, s.getTarget().bucket)
-	if err != nil && (!isRefusal(err) || isOverload(err)) {
+	if ignoreRefusal(err) != nil {
 		return outcomeDeletionDelayed, errors.Join(errPublishedByPolicy, err)
 	}
 	if status != types.BucketVersioningStatusEnabled {

@@ -12,7 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 )
+
+const publicACL = "<AccessControlPolicy><AccessControlList><Grant><Grantee><URI>" + allUsersURI +
+	"</URI></Grantee></Grant></AccessControlList></AccessControlPolicy>"
 
 func TestCopyBecomesPrivateAlthoughItsUploadFails(t *testing.T) {
 	t.Parallel()
@@ -31,8 +36,7 @@ func TestCopyBecomesPrivateAlthoughItsUploadFails(t *testing.T) {
 					if request.Method == http.MethodPut {
 						isPublic = request.Header.Get("X-Amz-Acl") != "private"
 					} else if isPublic {
-						fmt.Fprint(writer, "<AccessControlPolicy><AccessControlList><Grant><Grantee><URI>", allUsersURI,
-							"</URI></Grantee></Grant></AccessControlList></AccessControlPolicy>")
+						fmt.Fprint(writer, publicACL)
 					}
 					return true
 				}
@@ -139,6 +143,14 @@ func TestNoncurrentCopyIsRestrictedAlthoughTheMirrorLags(t *testing.T) {
 				}})
 			})
 		},
+		"delete of a noncurrent version during a hold": func(s *mockSites, m *mirror) {
+			assert.NoError(t, m.beginHold("the test"))
+			s.runLocked(func() {
+				s.appendCommand(indexcmd.Command{DeleteObject: &indexcmd.DeleteObject{
+					Target: indexcmd.ObjectKey{Bucket: 1, Key: "photo"}, Version: 1,
+				}})
+			})
+		},
 		"task that an earlier sync has covered": func(s *mockSites, m *mirror) {
 			m.keys.recordSync(objectName{Bucket: "photos", Key: "photo"}, math.MaxUint64)
 			s.runLocked(func() {
@@ -159,13 +171,61 @@ func TestNoncurrentCopyIsRestrictedAlthoughTheMirrorLags(t *testing.T) {
 						writtenACL = request.Header.Get("X-Amz-Acl")
 						return
 					}
-					fmt.Fprint(writer, "<AccessControlPolicy><AccessControlList><Grant><Grantee><URI>", allUsersURI,
-						"</URI></Grantee></Grant></AccessControlList></AccessControlPolicy>")
+					fmt.Fprint(writer, publicACL)
 				})
 				synctest.Wait()
 				changeKey(s, m)
 				time.Sleep(2 * logReadDuration)
 				s.runLocked(func() { assert.Equal(t, "private", writtenACL) })
+			})
+		})
+	}
+}
+
+func TestChangesOutsideTheLogLeaveNoPublicNoncurrentCopy(t *testing.T) {
+	t.Parallel()
+	for _, isHeld := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s, m, stop := startMockMirror(t, 0)
+			defer stop()
+			s.runLocked(func() {
+				s.editResolution = func(resolution *metaclient.Resolution) {
+					resolution.Bucket = &model.Bucket{ID: 1, Name: "photos", Versioning: model.VersioningEnabled}
+				}
+			})
+			s.changeAndWait("photo", "first")
+			restrictedPaths := map[string]bool{}
+			s.serveNoncurrentCopy(func(writer http.ResponseWriter, request *http.Request) {
+				if request.Method == http.MethodPut {
+					restrictedPaths[request.URL.Path] = s.destination["photo"] == "second"
+				} else {
+					fmt.Fprint(writer, publicACL)
+				}
+			})
+			s.runLocked(func() {
+				serveVersions := s.interceptRequest
+				s.interceptRequest = func(writer http.ResponseWriter, request *http.Request) bool {
+					writer.Header().Set("X-Amz-Version-Id", "2")
+					if query := request.URL.Query(); !query.Has("versions") || query.Has("prefix") {
+						return serveVersions(writer, request)
+					}
+					fmt.Fprint(writer, "<ListVersionsResult><DeleteMarker><Key>deleted</Key><IsLatest>true</IsLatest>"+
+						"</DeleteMarker></ListVersionsResult>")
+					return true
+				}
+			})
+			if isHeld {
+				require.NoError(t, m.beginHold("the test"))
+				s.changeAndWait("photo", "second")
+				require.NoError(t, AcceptSource(m.Directory))
+			} else {
+				s.changeSource("photo", "second")
+				s.runLocked(func() { s.logStart = model.LogIndex(len(s.log)) })
+			}
+			time.Sleep(3 * logReadDuration)
+			s.runLocked(func() {
+				require.True(t, restrictedPaths["/photos/photo"], "held: %v", isHeld)
+				require.Contains(t, restrictedPaths, "/photos/deleted", "held: %v", isHeld)
 			})
 		})
 	}

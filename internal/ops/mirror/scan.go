@@ -53,6 +53,9 @@ func (m *mirror) listScanPage(ctx context.Context, name string, cursor scanCurso
 	if cursor.Phase == phaseCopiedKeys {
 		return m.queue.listCopiedKeys(name, cursor.After)
 	}
+	if cursor.Phase == phaseDeletedKeys {
+		return m.restrictDeletedKeys(ctx, name, cursor.After)
+	}
 	if cursor.Phase == phaseSource {
 		return m.listSourceKeys(ctx, name, cursor.After)
 	}
@@ -89,6 +92,8 @@ func (m *mirror) scanPage(name string, cursor scanCursor, page keyPage) error {
 		next.Phase = phaseDestination
 	case cursor.Phase == phaseDestination:
 		next.Phase = phaseCopiedKeys
+	case cursor.Phase == phaseCopiedKeys:
+		next.Phase = phaseDeletedKeys
 	default:
 		next.Phase = phaseDone
 	}

@@ -67,6 +67,8 @@ const (
 	phaseDestination
 	// phaseCopiedKeys lists the rows of kind rowCopied.
 	phaseCopiedKeys
+	// phaseDeletedKeys lists the destination's delete markers.
+	phaseDeletedKeys
 )
 
 // scanCursor is the position of a scan. Every key up to After has a task or is done.

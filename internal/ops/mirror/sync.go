@@ -73,9 +73,12 @@ type keySync struct {
 	reliesOnETag bool
 	// changesACL is task.ChangesACL of any task.
 	changesACL bool
-	// mayHideVersion is task.MayHideVersion of any task. A delete in a source bucket without versioning sets it too.
+	// hasHidingTask is task.MayHideVersion of any task.
+	hasHidingTask bool
+	// mayHideVersion is hasHidingTask. A delete in a source bucket without versioning sets it too.
 	mayHideVersion bool
-	// mayReplaceVersion means that the source's object may have overwritten a version that the source has not kept.
+	// mayReplaceVersion means that the source may have overwritten a version without keeping it, or that the tasks
+	// stand for unknown changes.
 	mayReplaceVersion bool
 	// isFirstCopy is task.IsFirstCopy of all tasks.
 	isFirstCopy bool
@@ -88,6 +91,8 @@ type keySync struct {
 	lastSequence uint64
 	// endsWithDelete means that the task with lastSequence is for nothing but a delete of the key.
 	endsWithDelete bool
+	// contentDigest is task.ContentDigest for the object of the last lookup, or of the tasks before it.
+	contentDigest uint64
 	// isStaleCopyPrivate means that restrictStaleCopy has succeeded.
 	isStaleCopyPrivate bool
 	// hasUploadedDuringHold means that the last attempt has found no change to hold, and begun an upload.
@@ -113,6 +118,7 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 		if s.countsInLag = s.countsInLag || loaded.CountsInLag; loaded.sequence > s.lastSequence {
 			s.lastSequence, s.endsWithDelete = loaded.sequence, loaded.IsPlainDelete || loaded.lane == laneDeletions
 		}
+		s.contentDigest = cmp.Or(loaded.ContentDigest, s.contentDigest)
 		s.hasHeldTask = s.hasHeldTask || loaded.lane == laneHeld
 		s.mayContinueScan = s.mayContinueScan || loaded.lane == laneScan || loaded.lane == laneRetries
 		s.continuesDeletion = s.continuesDeletion && loaded.lane == laneDeletions
@@ -126,11 +132,12 @@ func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequenc
 			s.mayBeEqual = s.mayBeEqual || (loaded.lane != laneChanges && !loaded.IsFirstCopy) ||
 				loaded.wasInterrupted || isCovered
 			s.changesACL = s.changesACL || loaded.ChangesACL || loaded.lane == laneHeld
-			s.mayHideVersion = s.mayHideVersion || loaded.MayHideVersion
+			s.hasHidingTask = s.hasHidingTask || loaded.MayHideVersion
 			s.ifAbsent, s.isFirstCopy = s.ifAbsent && loaded.IfAbsent, s.isFirstCopy && loaded.IsFirstCopy
 			s.overwrittenAfter = min(s.overwrittenAfter, loaded.OverwrittenAfter)
 		}
 	}
+	s.mayHideVersion, s.mayReplaceVersion = s.hasHidingTask, s.hasHeldTask || s.mayContinueScan && !s.isFirstCopy
 	initial, before := m.queue.getState()
 	var result outcome
 	var err error
@@ -189,6 +196,9 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 			Name: s.name, FailureCount: failureCount + 1, MayHaveLateWrite: s.mayHaveLateWrite,
 			FirstDelayedAt: s.firstDelayedAt, OverwrittenAfter: s.overwrittenAfter, ChangesACL: s.changesACL,
 			ChangedAfter: s.changedAfter, CountsInLag: s.countsInLag, MayHideVersion: s.mayHideVersion,
+		}
+		if !errors.Is(err, errKeyNotStorable) {
+			retry.ContentDigest = s.contentDigest
 		}
 		u.addTask(laneRetries, min(retryDelayStep*time.Duration(retry.FailureCount), maxLaneRetryDelay), retry)
 		if result == outcomeDeletionDelayed && s.delayedAt == 0 { // A refused ACL must not prevent the deletion.
@@ -353,6 +363,9 @@ func (s *keySync) attemptSync(ctx context.Context) (outcome, error) {
 	exists, isHolding := resolution.Object != nil && !resolution.Object.IsDeleteMarker, stored.HoldReason != ""
 	s.existsAtSource, s.sourceState = exists, newRecentCopy(s.name.Key, resolution.Object)
 	s.sourceState.HasVerifiedTags = exists // Every way to outcomeEqual but an upload reads the tags.
+	if s.contentDigest = 0; exists {
+		s.contentDigest = newContentID(resolution.Object.Size, resolution.Object.FormatETag()).computeDigest()
+	}
 	if s.mayDestroyVersion(resolution.Bucket) {
 		s.mayHideVersion, s.mayReplaceVersion = s.mayHideVersion || !exists, true
 	}
@@ -489,7 +502,9 @@ func (s *keySync) syncDeletion(ctx context.Context, source *indexquery.State, is
 		return s.holdChange("delete")
 	}
 	if err := s.requireNoPendingRename(ctx, source); err != nil {
-		if errors.Is(err, errAwaitsUpload) && s.overloadedWorkerCount.Load() > 0 && !s.SkipsACLs {
+		_, counts := s.queue.getState()
+		mayWaitLong := s.overloadedWorkerCount.Load() > 0 || counts.TaskCounts[laneRetries] > 0
+		if errors.Is(err, errAwaitsUpload) && mayWaitLong && !s.SkipsACLs {
 			_ = s.restrictStaleCopy(ctx) // The next attempt repeats it.
 		}
 		return 0, err
