@@ -18,6 +18,7 @@ Lifecycle rules pause until then. The leader doubts a client's stamp in three ca
 **Rejected.** Doubting the last second before every jump, which makes uploads late after each ordinary suspension, and soon exceeds the eight limits that the index keeps.
 Refusing writes until the index has the reading, which does not help a leader that is slow itself.
 
-**What remains.** The doubt is in the leader's memory for up to 2 s, and a change of the leader in that time loses it. A slow leader whose clock is corrected before its next poll notices nothing.
+**What remains.** The doubt is in the leader's memory for up to 2 s, and a change of the leader in that time loses it, as `TestKnownBugElectionLosesTheDisputeOfASuspension` shows.
+A slow leader whose clock is corrected before its next poll notices nothing.
 
 **Tests.** `TestWritesOfASlowGatewayAfterASuspensionAreDisputedUntilReported`, `TestPollThatRevealsASuspensionDisputesTheStampsSinceThePreviousOne` and `TestReadingLimitsTheAgeOfTheUploadsThatItDisputes`.

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients and connectors.
 
-**Symptom.** During a hold, a public photo was destroyed, or made private and then replaced. After `mirror accept`, anyone could still read its copy by its version ID.
+**Symptom.** During a hold, a public photo was destroyed, or made private and then replaced. After `mirror accept`, anyone could still read its copy by its version ID. A gap in the log had the same effect.
 
 **Cause.** A hold skipped the step that makes [noncurrent copies](noncurrent-copy-stays-public.md) private, and neither a held task nor a scan repeated it.
 

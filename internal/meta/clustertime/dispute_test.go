@@ -1,10 +1,13 @@
 package clustertime
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"photostore/test/knownbug"
 )
 
 func TestWritesOfASlowGatewayAfterASuspensionAreDisputedUntilReported(t *testing.T) {
@@ -34,4 +37,18 @@ func TestWritesOfASlowGatewayAfterASuspensionAreDisputedUntilReported(t *testing
 		l.EndDispute(l.GetDispute())
 		require.Zero(t, l.GetDispute())
 	}
+}
+
+func TestKnownBugElectionLosesTheDisputeOfASuspension(t *testing.T) {
+	l := newLeader(t)
+	slowTime := l.now
+	l.now = l.now.Add(year)
+	_, err := l.stamp(slowTime)
+	require.NoError(t, err)
+	require.NotZero(t, l.GetDispute())
+	l.restartAfter(0)
+	if _, err = l.stampMaintenance(); err == nil && l.GetDispute().First.IsZero() {
+		err = errors.New("the next leader does not report the write that is dated a year early")
+	}
+	knownbug.ExpectFailure(t, err)
 }
