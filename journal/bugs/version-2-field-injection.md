@@ -10,8 +10,11 @@ The user sent the second half as its own parameter, and so got an inline page or
 **Fix.** No check can tell the two apart, so `checkInjectionV2` refuses the combinations that give a user most: tags beside metadata, and beside
 a file name a type that can run scripts. Requiring quotation marks is not enough, because a user can put them into an unquoted name.
 
-**Still open.** A line break can add further metadata, and an unquoted name a passive type or a version ID. Refusing those would refuse every
+**Limit.** A line break can add further metadata, and an unquoted name a passive type or a version ID. Refusing those would refuse every
 boto3 URL with two metadata fields, or with a file name and a type, because Version 2 is its default.
+
+No rule can do better. One application signs `caption: a` and `role: owner`, and its URL must work. Another signs the caption `a`, a line break and `x-amz-meta-role:owner`, and its user sends
+the two fields, which must fail. The gateway receives the same bytes from both, signature included. `TestForgedVersion2URLEqualsAnHonestOne` builds that pair, and those for a type and a version ID.
 
 `gateway --refuse-v2-urls` refuses all such URLs, and is off by default for the same reason.
 

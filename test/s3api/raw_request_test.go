@@ -109,6 +109,10 @@ func (c client) signVersion2(request rawRequest, isPresigned bool) rawRequest {
 	if isPresigned {
 		date = strconv.FormatInt(time.Now().Add(time.Hour).Unix(), 10)
 	}
+	return c.signVersion2At(request, date, isPresigned)
+}
+
+func (c client) signVersion2At(request rawRequest, date string, isPresigned bool) rawRequest {
 	lines := []string{
 		request.method, findValue(request.header, "Content-MD5"), findValue(request.header, "Content-Type"), date,
 	}

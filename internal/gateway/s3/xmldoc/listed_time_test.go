@@ -1,25 +1,30 @@
 package xmldoc
 
 import (
-	"fmt"
 	"regexp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"photostore/test/knownbug"
 )
 
-// `aws s3 sync` uploads a file again if it is newer than the listed time of its object.
-func TestKnownBugListedTimePrecedesAFileOfTheSameSecond(t *testing.T) {
-	fileTime := time.Date(2027, 1, 8, 14, 5, 0, 100e6, time.UTC)
-	var document Builder
-	document.AddTime("LastModified", fileTime.Add(200*time.Millisecond).UnixMilli())
-	listedTime, err := time.Parse(time.RFC3339, regexp.MustCompile(`2027[^<]*`).FindString(string(document.data)))
-	require.NoError(t, err)
-	if listedTime.Before(fileTime) {
-		err = fmt.Errorf("a file of %v is listed with %v after its upload", fileTime, listedTime)
+// `aws s3 sync` uploads a file that is newer than its listed time. With --exact-timestamps it downloads an object unless
+// that time equals its file's, which it sets to a whole second. See journal/bugs/listed-time-precedes-its-version.md.
+func TestNoListedTimeSuitsEverySync(t *testing.T) {
+	second := time.Date(2027, 1, 8, 14, 5, 0, 0, time.UTC)
+	writtenAt, uploadedAt, rewrittenAt := second.Add(100e6), second.Add(300e6), second.Add(600e6)
+	checkListedTime := func(listed time.Time) (skipsUnchanged, uploadsRewritten, downloadsOnce bool) {
+		return !writtenAt.After(listed), rewrittenAt.After(listed), listed.Equal(listed.Truncate(time.Second))
 	}
-	knownbug.ExpectFailure(t, err)
+	for offset := -time.Second; offset <= 2*time.Second; offset += time.Millisecond {
+		skipsUnchanged, uploadsRewritten, downloadsOnce := checkListedTime(second.Add(offset))
+		require.False(t, skipsUnchanged && uploadsRewritten && downloadsOnce, offset)
+	}
+
+	var document Builder
+	document.AddTime("LastModified", uploadedAt.UnixMilli())
+	listed, err := time.Parse(time.RFC3339, regexp.MustCompile(`2027[^<]*`).FindString(string(document.data)))
+	require.NoError(t, err)
+	_, uploadsRewritten, downloadsOnce := checkListedTime(listed)
+	require.True(t, uploadsRewritten && downloadsOnce)
 }
