@@ -137,3 +137,5 @@ with seven clock offsets at ten phases of the second. The IDs and numbers of bot
 `TestAbandonedAndLiveWritesLookTheSame` builds the pairs of the fast clock and of the forwarded address from both histories, and compares what the gateway receives.
 
 The hope had been to delete the identical retry and its fingerprint, for one comparison of dates. That widens 1.25 s to 2.25 s for rclone and mc too, so it would admit writes that are refused now.
+Keeping 1.25 s without the fingerprint was rejected on paper too: the concurrent slow uploads of one client would refuse each other. HAProxy's pause marker could become a
+[reported silence](bugs/retransmitted-write-behind-a-proxy.md) once format 5 is no longer served, and the leader's signature dates end with format 4. Until then, the rules remain more than before.

@@ -12,7 +12,8 @@ With a round trip of 80 ms, 0 of 5 uploads were then lost behind each proxy. Wit
 
 HAProxy knows the idle time (`%Ti`). nginx knows only the connection's age, so the date of a request that is on time shortens it.
 
-**Cost.** A write whose target has changed during that time takes one more commit and that wait. Behind nginx, this includes most overwrites and deletes within a second of the key's last change, and most completions of a multipart upload.
+**Cost.** A write whose target has changed during that time takes one more commit and that wait. Behind nginx, this includes a write whose key or multipart upload has changed since 250 ms after its date, even on a busy connection.
+In three alternating runs on a busy machine, the median PUT of 8 threads on one key rose from 34, 27 and 22 ms to 82, 37 and 30 ms, without an error. That of a new key stayed at 6 to 9 ms.
 For a presigned write, or one with a wrong clock, it includes every change since nginx accepted the connection.
 The two round trips are added to the 250 ms of a write that is not delayed already, so that [a distant client can write a busy key](distant-writer-starves.md).
 

@@ -8,8 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// `aws s3 sync` uploads a file that is newer than its listed time. With --exact-timestamps it downloads an object unless
-// that time equals its file's, which it sets to a whole second. See journal/bugs/listed-time-precedes-its-version.md.
+// `aws s3 sync` uploads a file that is newer than its listed time. With --exact-timestamps it downloads an object
+// unless that time equals its file's, which it sets to a whole second.
+// See journal/bugs/listed-time-precedes-its-version.md.
 func TestNoListedTimeSuitsEverySync(t *testing.T) {
 	second := time.Date(2027, 1, 8, 14, 5, 0, 0, time.UTC)
 	writtenAt, uploadedAt, rewrittenAt := second.Add(100e6), second.Add(300e6), second.Add(600e6)
