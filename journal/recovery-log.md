@@ -66,7 +66,7 @@ so an old log node counts as silent.
 
 **Leaving lost log nodes.** A change of the set needs a write quorum of the former one. If that is gone, the choice is between an outage without repair until an operator acts,
 and a set Y that does not know of the change. A replaced file never answers again, so it is enough to tell the remaining nodes, unless it had given its promise to a second
-group that runs at the same time. A dead node may return. The log leaves it only after the repair delay, and only while the cluster has N other nodes, because the last copies
+group that runs at the same time. A dead node may return. The log leaves it [at once](bugs/lost-log-nodes-stop-changes.md) if every later search must hear of that. Otherwise it does so only after the repair delay, and only while the cluster has N other nodes, because the last copies
 of blobs are then waiting for their repair. To mislead anyone, the metadata disks must return to before the change, and nothing but those dead nodes may run.
 
 ## What stayed of the fork rules
@@ -99,7 +99,7 @@ Release 0.4.0 gave 29,000, 42,000 and 46,000 in turn with it, and one of its run
 A rollback of metadata disks can go unnoticed in these cases, until a process that has seen a lost change returns and the group fences itself:
 
 - The log nodes were rolled back too, and every node that knows better is down. So do not return a host to a snapshot while another host is down.
-- The log had [moved off lost log nodes](../docs/metadata-group.md), the metadata disks return to a time before that move, and the lost nodes answer
+- The log had [moved off lost log nodes](../docs/metadata-group.md) after the repair delay, the metadata disks return to a time before that move, and the lost nodes answer
   before any node that has seen it. A restore can likewise end before the move, but only if every data node that was up afterwards is silent.
 - An operator runs `member confirm`, or the cluster still has format 4.
 

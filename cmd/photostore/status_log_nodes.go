@@ -18,7 +18,11 @@ func formatLogNodes(log *statusapi.LogNodes) string {
 	}
 	text := fmt.Sprintf("%d of %d up, %d with --log-dir; a change needs %d",
 		log.CountUpNodes(), len(log.Nodes), ssdCount, log.QuorumSize)
-	if log.QuorumSize > 1 && log.FailureDomain != "node" {
+	switch {
+	case log.QuorumSize <= 1 || log.FailureDomain == "node":
+	case log.IsWide:
+		text += ", with two outside any one " + log.FailureDomain
+	default:
 		text += " in more than one " + log.FailureDomain
 	}
 	return text

@@ -6,11 +6,18 @@
 
 **Cause.** The member's snapshot included entries that no frame had stored, so its Raft log lacked them, and its first frame skipped them. Nothing recorded that.
 
-**Fix.** Such a leader transfers leadership, and the next one stores the entries. Every voter may lack them, so a member resigns once for each other voter and waits 2 s for each transfer. It then skips the entries as before.
-[The audit](../recoverability-audit.md) finds that gap within a tick, the status shows it, and a segment from another member or a checkpoint closes it.
+**First fix.** Such a leader transferred leadership, and skipped the entries if no other member had taken over after 2 s. A timeout proves nothing, and an independent test showed two members without the entries that passed leadership to each other and then skipped them.
+The test on real processes depended on that timeout too. A member with a nearly full disk, or a pass of erasure, could also truncate entries that no frame had.
 
-**Cost.** One more election in this case. If no voter has the entries, changes wait for up to two elections for each of three members, or for 2 s.
+**Fix.** The leader fetches the entries from the other members, by a call that does not wait until they are stored. It skips them only once every member has answered that it lacks them.
+No member truncates or erases its log beyond the stored index. The transfer of leadership and its timeout are gone.
 
-**Rejected.** The audit alone leaves the gap open while no partition takes a segment, as with two of three data nodes, although deletes are acknowledged then. Fetching the entries from a follower needs a call that serves unstored entries.
+**Cost.** If only a silent member may hold the entries, changes get 503 until it answers or is removed, and the error names it. A member of release 0.5.0 lacks the call and counts as silent. A pass of erasure does not count while the member cannot tell that its entries are stored.
 
-**Tests.** `TestIndexIsRestorableAfterANewMemberHasLed`, `TestLeaderThatLacksEntriesLeavesThemToItsSuccessor` and `TestFrameAuditFindsSkippedEntries`.
+**What remains.** If every member gets an empty disk and a snapshot during one outage of the log nodes, none has the entries. The leader skips them, [the audit](../recoverability-audit.md) shows the gap, and a checkpoint closes it.
+A snapshot would have to carry the unstored entries. `TestKnownBugReplacementOfEveryMemberLeavesAGap` shows this.
+
+**Rejected.** The audit alone leaves the gap open while no partition takes a segment, as with two of three data nodes, although deletes are acknowledged then.
+
+**Tests.** `TestLeaderFetchesTheEntriesThatItLacks`, `TestLeaderWaitsForASilentMemberThatMayHoldItsMissingEntries`, `TestLogKeepsUnstoredEntriesBeyondItsLimit`, `TestIndexIsRestorableAfterANewMemberHasLed`,
+`TestFrameAuditFindsSkippedEntries`, and the schedule `entries-on-no-member` of the simulation, whose random seeds no longer reach a gap.

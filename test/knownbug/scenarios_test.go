@@ -24,7 +24,6 @@ var scenarios = []struct {
 	// runsAlone is set for a script that measures latency.
 	runsAlone bool
 }{
-	{name: "bucket_change_blocks_reads"},
 	{name: "check_stop_ignores_maintenance"},
 	{name: "check_stop_ignores_members"},
 	{name: "code_change_fills_disks"},
@@ -32,7 +31,6 @@ var scenarios = []struct {
 	{name: "empty_cluster_tolerates_failures"},
 	{name: "half_of_list_selects_other_cluster"},
 	{name: "index_has_readable_secrets"},
-	{name: "lost_log_nodes_stop_changes"},
 	{name: "lost_ssds_lose_recent_changes"},
 	{name: "mirror_leaves_overwritten_copy_public"},
 	{name: "needed_copies_count_as_orphans"},
@@ -40,13 +38,10 @@ var scenarios = []struct {
 	{name: "reconnect_storm_starves_members", runsAlone: true},
 	{name: "replaced_ssds_block_cold_start"},
 	{name: "restart_after_loss_of_zone"},
-	{name: "restore_leaves_one_log_node"},
-	{name: "restore_without_write_quorum"},
 	{name: "salvaged_bucket_lacks_deny"},
 	{name: "slow_host_expires_first_uploads"},
 	{name: "slow_zone_delays_uploads", runsAlone: true},
 	{name: "status_reports_blocked_moves"},
-	{name: "status_understates_log_quorum"},
 	{name: "stuck_member_counts_as_safe"},
 	{name: "sync_omits_file"},
 	{name: "uploads_fill_unequal_racks"},

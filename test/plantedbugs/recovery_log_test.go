@@ -64,7 +64,7 @@ var recoveryLogBugs = []bug{
 		"c.AwaitStored(0, WaitTimeout, finish)", checkSeeds("P2: the listing|I8: the answer of")},
 	{"quorum read is answered above the stored index", readsPath, "response.Applied.Index > storedIndex {", "false {",
 		checkSeeds("P2: key-")},
-	{"data node's view is not stored", readsPath, "\treturn viewIndex\n", "\treturn 0\n",
+	{"data node's view is not stored", "meta/commit/dependencies.go", "\treturn view.Index\n", "\treturn 0\n",
 		checkSeeds("I8: the answer of")},
 	{"assignment is not stored", readsPath, "max(changes.GetControlChange(), changes.GetConfigChange())",
 		"changes.GetConfigChange()", checkSeeds("sent an assignment")},

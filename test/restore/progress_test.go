@@ -2,33 +2,23 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"strings"
+	"path/filepath"
+	"slices"
 	"testing"
-	"time"
 
-	"photostore/internal/base/wait"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"photostore/internal/base/codec"
+	"photostore/internal/cluster/indexcmd"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/wire"
 	"photostore/test/harness"
-	"photostore/test/knownbug"
 )
 
-// These tests require uploads while a fault remains, with the default repair delay and without an operator. The
-// metadata group and as many data nodes as there are replicas keep running.
-
-// progressTimeout is far below the repair delay, after which the recovery log leaves any dead node.
-const progressTimeout = 15 * time.Second
-
-// retryUntilTimeout returns nil once attempt has succeeded, and otherwise its last error.
-func retryUntilTimeout(ctx context.Context, timeout time.Duration, attempt func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for {
-		if err := attempt(ctx); err == nil || wait.Sleep(ctx, 100*time.Millisecond) != nil {
-			return err
-		}
-	}
-}
+// These tests require service while a fault remains, with the default repair delay and without an operator.
 
 // startClusterWithoutZone starts a data node for each of racks, of which the first three are in zone a and the other
 // three in zone b. It kills those of zone a.
@@ -40,6 +30,7 @@ func startClusterWithoutZone(t *testing.T, racks ...string) *recoverableCluster 
 	}
 	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: len(racks), Arguments: arguments})
 	c.WaitForLogNodes(len(racks))
+	c.makeChanges("earlier")
 	c.Kill("data-1", "data-2", "data-3")
 	return c
 }
@@ -53,18 +44,104 @@ func TestUploadsContinueInAZoneWithTwoRacks(t *testing.T) {
 	harness.WaitUntil(t, func() error { return c.putObject(t.Context()) })
 }
 
+// requireMoveIsNoticed loses the metadata disks after the log has left the stopped data nodes in former. A restore must
+// refuse to end on those alone, and be exact once the others run too.
+func (c *recoverableCluster) requireMoveIsNoticed(former []string) {
+	others := slices.DeleteFunc(c.ListNames(harness.RoleData),
+		func(name string) bool { return slices.Contains(former, name) })
+	harness.WaitUntil(c.t, func() error { return c.photos.DeleteObject(c.t.Context(), "earlier") })
+	expected := c.describeState()
+	c.Kill(others...)
+	c.Kill("gateway-1")
+	c.WipeMetadata()
+	c.Start(former...)
+	require.NotZero(c.t, c.TryRun("restore").ExitCode)
+	c.Start(others...)
+	c.Start("gateway-1")
+	c.restoreAndCompare(expected)
+}
+
 // The log nodes' failure domains are racks, and a write quorum needs two of those.
-func TestKnownBugUploadsStopInAZoneWithOneRack(t *testing.T) {
+func TestUploadsContinueInAZoneWithOneRack(t *testing.T) {
 	c := startClusterWithoutZone(t, "r1", "r1", "r2", "r1", "r1", "r1")
-	violation := retryUntilTimeout(t.Context(), progressTimeout, c.putObject)
-	if violation != nil {
-		// Only a refusal by the recovery log shows the bug. A slow machine may need further attempts to reach it.
-		harness.WaitUntil(t, func() error {
-			if strings.Contains(c.ReadLog("gateway-1"), wire.WriteQuorumReason) {
-				return nil
-			}
-			return fmt.Errorf("no upload lacked a write quorum; the last one returned %w", c.putObject(t.Context()))
-		})
+	harness.WaitUntil(t, func() error { return c.putObject(t.Context()) })
+	c.requireMoveIsNoticed([]string{"data-1", "data-2", "data-3"})
+}
+
+func TestChangesContinueAfterTheLossOfEveryLogNode(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 3, DataNodeCount: 11, ReplicaCount: 2})
+	c.WaitForLogNodes(8)
+	c.WaitUntilSettled()
+	harness.WaitUntil(t, func() error { return c.photos.PutObject(t.Context(), "photo", nil) })
+	c.commitChange()
+	status := c.GetStatus()
+	var logNodes []string
+	for _, node := range status.LogNodes.Nodes {
+		logNodes = append(logNodes, node.Name)
 	}
-	knownbug.ExpectFailure(t, violation)
+	c.Kill(append(logNodes, status.Leader)...)
+	c.commitChange()
+	c.Start(status.Leader)
+	c.requireMoveIsNoticed(logNodes)
+}
+
+// waitForReads returns once the object "photo" can be read and listed.
+func (c *recoverableCluster) waitForReads(content []byte) {
+	harness.WaitUntil(c.t, func() error {
+		_, headErr := c.photos.Client.HeadObject(c.t.Context(),
+			&s3.HeadObjectInput{Bucket: &c.photos.Name, Key: new("photo")})
+		_, listErr := c.photos.Client.ListObjectsV2(c.t.Context(), &s3.ListObjectsV2Input{Bucket: &c.photos.Name})
+		return errors.Join(headErr, listErr)
+	})
+	c.photos.RequireObject("photo", content)
+}
+
+// The admin command is applied although the log nodes cannot store it.
+func TestReadsContinueBesideAnUnstoredAccessKey(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 3, DataNodeCount: 3})
+	content := c.photos.PutRandomObject("photo", 100)
+	c.Kill("data-1", "data-2")
+	c.WaitForState("data-1", "down")
+	c.WaitForState("data-2", "down")
+	address := c.GetNode(c.GetStatus().Leader).Address
+	state, err := c.ConnectMetadata().RefreshState(t.Context())
+	require.NoError(t, err)
+	_, err = wire.MethodCommit.Call(t.Context(), c.ConnectMetadata().GetTransport(), address, &wire.CommitRequest{
+		AcceptsPending: true,
+		Batch: codec.Marshal(indexcmd.Batch{
+			Version: indexcmd.BatchVersion, Cluster: state.Cluster, Lineage: state.Lineage, Generation: state.Generation,
+			Commands: []indexcmd.Command{{CreateAccessKey: &model.AccessKey{ID: "unstored", Secret: "secret"}}},
+		}),
+	})
+	require.NoError(t, err)
+	c.waitForReads(content)
+	c.Start("data-1")
+	harness.WaitUntil(t, func() error { return c.photos.DeleteObject(t.Context(), "photo") })
+	require.Contains(t, c.Run("key", "list"), "unstored")
+}
+
+func TestReadsContinueAfterARestoreWithoutAWriteQuorum(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 3, DataNodeCount: 4})
+	c.WaitForLogNodes(4)
+	content := c.photos.PutRandomObject("photo", 100)
+	c.Run("background", "pause") // Its frame shows that the changes of the bucket are stored.
+	c.Kill("data-1", "data-2")
+	c.WipeMetadata()
+	c.Run("restore")
+	c.waitForReads(content)
+}
+
+func TestLogOfARestoredBackupIsNotOnASingleNode(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3})
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.Run("backup", backup)
+	c.Kill("data-1", "data-2")
+	c.WipeMetadata()
+	c.Run("restore", backup, "--accept-loss", "--open")
+	c.WaitForState("data-2", "down")
+	c.Start("data-1")
+	c.commitChange()
+	c.Kill("data-3")
+	c.Start("data-2")
+	c.commitChange()
 }

@@ -1,17 +1,12 @@
 package restore
 
 import (
-	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/cluster/wire"
 	"photostore/test/harness"
 )
 
@@ -90,8 +85,8 @@ func TestIndexIsRestorableAfterEachRollback(t *testing.T) {
 	}))
 }
 
-// A member that joins by a snapshot lacks the entries that the log nodes have missed, so it must not write the next
-// frame. Two data nodes take frames but no segment, which would close a gap.
+// A member that joins by a snapshot lacks the entries that the log nodes have missed, so it must fetch them for
+// its first frame. Two data nodes take frames but no segment, which would close a gap.
 func TestIndexIsRestorableAfterANewMemberHasLed(t *testing.T) {
 	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 3, DataNodeCount: 3})
 	follower := "meta-1"
@@ -103,20 +98,12 @@ func TestIndexIsRestorableAfterANewMemberHasLed(t *testing.T) {
 	c.WaitForState("data-2", "down")
 	c.Kill(follower)
 	c.Wipe(follower)
-	logLength := len(c.ReadLog(follower))
-	hasLed := func() bool { return strings.Contains(c.ReadLog(follower)[logLength:], "confirmed the log") }
 	c.Start(follower)
-	// The member resigns at once, but only twice. So each call is a single attempt, unlike `member transfer`.
-	transport := c.ConnectMetadata().GetTransport()
 	harness.WaitUntil(t, func() error {
-		leaderAddress := c.GetNode(c.GetStatus().Leader).Address
-		if hasLed() {
+		if c.GetStatus().Leader == follower {
 			return nil
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		defer cancel()
-		_, err := wire.MethodTransferLeadership.Call(ctx, transport, leaderAddress, &follower)
-		return errors.Join(fmt.Errorf("%s has not led", follower), err)
+		return fmt.Errorf("%s does not lead: %s", follower, c.TryRun("member", "transfer", follower).Stderr)
 	})
 	c.Start("data-1")
 	require.NoError(t, c.checkRestorability(c.commitChange()))

@@ -143,4 +143,6 @@ func (g *abstractGroup) GetMap() *ring.Map           { return g.placementMap }
 func (*abstractGroup) GetSettings() model.Settings   { return model.Settings{} }
 func (*abstractGroup) ListDataKeys() []model.DataKey { return []model.DataKey{dataKey} }
 
+func (*abstractGroup) ListEffects(model.Proposal) []indexcmd.Effect { return nil }
+
 func (*abstractGroup) GetNewestSegment(model.LogIndex) (none recoverylog.SegmentRef) { return none }

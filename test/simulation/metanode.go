@@ -146,14 +146,15 @@ func (s *simulation) startMetaNode(node *metaNode) {
 }
 
 // truncateLog keeps the entries that no segment has, but like those of a slow member only within a limit. The limit
-// is so low that the recovery log gets gaps, unless the run depends on restores.
+// is so low that the segments need the tail files, unless the run depends on restores.
 func (m *metaProcess) truncateLog() {
 	retainedIndex, maxBytes := m.core.GetRetainedIndex(), 4*m.retainedLogBytes
 	if m.losesGroup {
 		maxBytes = math.MaxInt32
 	}
 	retainedIndex = min(retainedIndex, m.index.GetRecoveryChain().Newest.Last.Index)
-	requireSuccess(m.storage.TruncateLog(retainedIndex, m.retainedLogBytes, maxBytes), "truncate the log")
+	storedIndex := uint64(m.commits.GetStoredIndex())
+	requireSuccess(m.storage.TruncateLog(retainedIndex, storedIndex, m.retainedLogBytes, maxBytes), "truncate the log")
 }
 
 func (m *metaProcess) completeBootstrap(record replica.Record) {

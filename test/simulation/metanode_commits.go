@@ -71,6 +71,11 @@ func (m *metaProcess) startLogCall(call commit.Call) {
 		receiver, handle = member.host, func(respond func(any, error)) {
 			respond(member.running.commits.GetProgress(request))
 		}
+	case *wire.ReadEntriesRequest:
+		member := m.findMetaNode(call.Address)
+		receiver, handle = member.host, func(respond func(any, error)) {
+			respond(member.running.commits.ReadEntries(request))
+		}
 	case *uint64: // A member that awaits its first snapshot knows no format.
 		member := m.findMetaNode(call.Address)
 		receiver, handle = member.host, func(respond func(any, error)) {

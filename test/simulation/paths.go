@@ -194,7 +194,8 @@ func (p Path) String() string { return pathDescriptions[p].name }
 // IsScripted reports whether a schedule of ListSchedules requires the path, which random faults reach too seldom.
 func (p Path) IsScripted() bool {
 	switch p {
-	case pathLateWrite, pathFencedByLog, pathFrameRefused, pathEpochOvertaken, pathRetirementCanceled:
+	case pathLateWrite, pathFencedByLog, pathFrameRefused, pathEpochOvertaken, pathRetirementCanceled, pathLogGap,
+		pathLogRestarted:
 		return true
 	default:
 		return false

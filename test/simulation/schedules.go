@@ -38,6 +38,7 @@ func ListSchedules() []Scenario {
 		{"former-group-confirms-cache", (*simulation).runFormerGroupConfirmsCache},
 		{"rollback-without-witness", (*simulation).runRollbackWithoutWitness},
 		{"abandoned-seal", (*simulation).runAbandonedSeal},
+		{"entries-on-no-member", (*simulation).runEntriesOnNoMember},
 		{"canceled-retirement", (*simulation).runCanceledRetirement},
 		{"write-below-floor", (*simulation).runWriteBelowFloor},
 		{"commit-before-log-nodes", (*simulation).runCommitBeforeLogNodes},

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -141,5 +142,31 @@ func (s *simulation) runCanceledRetirement() {
 	})
 	s.runUntil(s.now + s.drawDuration(0, time.Second))
 	requireSuccess(s.commitAsOperator(indexcmd.Command{MapChange: &ring.Change{CancelRetirement: ids}}), "cancel it")
+	s.requireConvergence()
+}
+
+// runEntriesOnNoMember: each member in turn gets an empty disk and a snapshot while no frame can be stored. The leader
+// must skip the entries that all of them lack, and a new checkpoint must close that gap.
+func (s *simulation) runEntriesOnNoMember() {
+	s.memberCount = 3
+	s.formRecoverableCluster()
+	for _, node := range s.dataNodes {
+		s.stopDataNode(node)
+	}
+	s.runUntil(s.now + 2*restartTime)
+	leader := s.findLeader().node // It comes last, since its successor would fetch the entries.
+	isLeader := func(node *metaNode) bool { return node == leader }
+	for _, node := range append(slices.DeleteFunc(slices.Clone(s.metaNodes), isLeader), leader) {
+		s.replaceMetaDisk(node, vfs.NewCrashableMem())
+		s.startMetaNode(node)
+		s.waitForProbes(node)
+		s.runUntil(s.now + restartTime)
+	}
+	for _, node := range s.dataNodes {
+		s.startDataNode(node)
+	}
+	s.runLoad(3 * gapTimeout)
+	requireState(s.result.PathCounts[pathLogGap] > 0 && s.result.PathCounts[pathLogRestarted] > 0,
+		"the recovery log restarts after a gap")
 	s.requireConvergence()
 }

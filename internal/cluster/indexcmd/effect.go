@@ -10,11 +10,22 @@ type Effect struct {
 	Key    string
 	// IsGlobal means that any lookup can be affected.
 	IsGlobal bool
+	// Record, unless zero, narrows IsGlobal to the lookups that return this record.
+	Record Record
 	// ChangesUploads means that no lookup is affected, but a listing of uploads or parts.
 	ChangesUploads bool
 	// ChangesSettings means that no lookup is affected, but a setting is.
 	ChangesSettings bool
 }
+
+// Record names a bucket or an access key by Name, or else a bucket by its ID.
+type Record struct {
+	Name            string
+	Bucket          model.BucketID
+	IsBucketRemoved bool
+}
+
+func (r Record) getEffect() Effect { return Effect{IsGlobal: true, Record: r} }
 
 // GetEffect is conservative: a command that it does not list is global.
 func (c *Command) GetEffect() Effect {
@@ -28,6 +39,18 @@ func (c *Command) GetEffect() Effect {
 		return c.ForbidBackdating.Target.getEffect() // A read of the key names the uploads that may still be backdated.
 	case c.AbortUpload != nil:
 		return c.AbortUpload.Target.getEffect()
+	case c.CreateBucket != nil:
+		return Record{Name: c.CreateBucket.Name}.getEffect()
+	case c.UpdateBucket != nil:
+		return Record{Bucket: c.UpdateBucket.Bucket}.getEffect()
+	case c.DeleteBucket != nil:
+		return Record{Bucket: *c.DeleteBucket, IsBucketRemoved: true}.getEffect()
+	case c.CreateAccessKey != nil:
+		return Record{Name: c.CreateAccessKey.ID}.getEffect()
+	case c.UpdateAccessKey != nil:
+		return Record{Name: c.UpdateAccessKey.ID}.getEffect()
+	case c.RevokeAccessKey != nil:
+		return Record{Name: *c.RevokeAccessKey}.getEffect()
 	case c.CreateUpload != nil, c.StageBlob != nil, c.PutPart != nil:
 		return Effect{ChangesUploads: true}
 	case c.UpdateSettings != nil && !c.UpdateSettings.changesLookups(), c.AbandonLogNodes != nil:

@@ -13,7 +13,7 @@ type State struct {
 	Generation model.Generation `cbor:"5,keyasint,omitempty"`
 	// Floor is the lowest generation in which a blob may still enter the index (invariant I4).
 	Floor model.Generation `cbor:"6,keyasint,omitempty"`
-	// ConfigVersion increases with every change to a bucket or an access key.
+	// ConfigVersion increases with every change to a bucket or an access key. It may be UnknownConfigVersion.
 	ConfigVersion uint64 `cbor:"7,keyasint,omitempty"`
 	// Format is zero in the state that a data node remembers from its disk.
 	Format model.Format `cbor:"11,keyasint,omitempty"`
@@ -39,3 +39,7 @@ type State struct {
 	// Witness is a log position that is known to be committed (invariant I8).
 	Witness model.Witness `cbor:"10,keyasint,omitzero"`
 }
+
+// UnknownConfigVersion validates no cache. From model.Format6 on, a read has it while the recovery log may lack the
+// last change to a bucket or an access key.
+const UnknownConfigVersion = ^uint64(0)

@@ -153,14 +153,16 @@ func (c *Core) resolveWithConfig(
 }
 
 // getConfigCache returns the cache for the configuration version of state. The client keeps it
-// unless it already has a newer one, or the cluster is closed and must see the access key of each lookup.
+// unless it already has a newer one, the version is unknown, or the cluster is closed and must see the access key of
+// each lookup.
 func (c *Core) getConfigCache(state *indexquery.State) *configCache {
 	current := c.config.Load()
 	if current.isCurrent(state) {
 		return current
 	}
 	created := &configCache{lineage: state.Lineage, version: state.ConfigVersion}
-	if !state.IsClosed && (state.Lineage != current.lineage || state.ConfigVersion > current.version) {
+	mayCache := !state.IsClosed && state.ConfigVersion != indexquery.UnknownConfigVersion
+	if mayCache && (state.Lineage != current.lineage || state.ConfigVersion > current.version) {
 		c.config.CompareAndSwap(current, created)
 	}
 	return created

@@ -63,3 +63,16 @@ func TestCachedBucketDocumentsStayWithinTheirLimit(t *testing.T) {
 	}
 	assert.Equal(t, 10, cachedCount)
 }
+
+func TestRecordOfAnUnknownConfigVersionIsNotCached(t *testing.T) {
+	group := &fakeGroup{}
+	group.onRead = func(context.Context, []indexquery.Query) []indexquery.QueryResult {
+		return []indexquery.QueryResult{{AccessKey: &model.AccessKey{ID: "key"}}}
+	}
+	client := startFakeGroup(t, group)
+	group.updateState(func(s *indexquery.State) { s.ConfigVersion = indexquery.UnknownConfigVersion })
+	resolution, err := client.Resolve(t.Context(), "key", "", "", model.LatestVersion)
+	require.NoError(t, err)
+	require.NotNil(t, resolution.AccessKey)
+	require.Nil(t, client.GetCachedAccessKey("key"))
+}

@@ -36,12 +36,12 @@ func (r *recentKeys) recordChange(change keyChange) {
 	r.count++
 }
 
-// FindRangeChange bounds the last entry up to viewIndex that can change a listing of objects. It may overlook the
-// entries up to storedIndex, which must be committed.
+// FindRangeChange bounds the last entry up to viewIndex that can change a listing of objects, apart from
+// FindBucketChange. It may overlook the entries up to storedIndex, which must be committed.
 func (t *ChangeTable) FindRangeChange(
 	listed *indexquery.ListRange, storedIndex, viewIndex model.LogIndex,
 ) model.LogIndex {
-	r, lastChange := &t.recentKeys, t.GetConfigChange()
+	r, lastChange := &t.recentKeys, t.GetLookupChange()
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	for age := 1; age <= len(r.changes); age++ {

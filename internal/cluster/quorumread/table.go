@@ -31,14 +31,21 @@ type ChangeTable struct {
 	lowChanges   [lowSlotCount]atomic.Uint64
 	highChanges  [1 << (32 - highSlotShift)]atomic.Uint64
 	// These tell a member which entry of its own view must be stored before it answers (package commit).
-	configChange, clientChange, controlChange, settingsChange atomic.Uint64
-	recentKeys                                                recentKeys
+	lookupChange, configChange, clientChange, controlChange, settingsChange atomic.Uint64
+	records                                                                 recordChanges
+	recentKeys                                                              recentKeys
 }
 
 func raiseIndex(value *atomic.Uint64, index uint64) { value.Store(max(value.Load(), index)) }
 
 // RecordGlobalChange records that the entries up to index can change every key.
 func (t *ChangeTable) RecordGlobalChange(index uint64) {
+	raiseIndex(&t.lookupChange, index)
+	t.recordConfigChange(index)
+}
+
+// recordConfigChange raises globalChange too, because a probe names no bucket and no access key.
+func (t *ChangeTable) recordConfigChange(index uint64) {
 	for _, value := range []*atomic.Uint64{&t.globalChange, &t.configChange, &t.clientChange, &t.controlChange} {
 		raiseIndex(value, index)
 	}
@@ -52,6 +59,9 @@ func (t *ChangeTable) RecordVoterChange(index uint64) { raiseIndex(&t.globalChan
 func (t *ChangeTable) RecordEffects(index uint64, effects []indexcmd.Effect) {
 	for _, effect := range effects {
 		switch {
+		case effect.Record != indexcmd.Record{}:
+			t.records.recordEffect(index, effect.Record)
+			t.recordConfigChange(index)
 		case effect.IsGlobal:
 			t.RecordGlobalChange(index)
 		case effect.Key != "":
@@ -72,9 +82,9 @@ func (t *ChangeTable) RecordEffects(index uint64, effects []indexcmd.Effect) {
 	}
 }
 
-// FindKeyChange bounds the last entry that can change a lookup of key.
+// FindKeyChange bounds the last entry that can change the object in a lookup of key.
 func (t *ChangeTable) FindKeyChange(key string) model.LogIndex {
-	return max(t.GetConfigChange(), t.findSlotChange(ComputeSlot(key)))
+	return max(t.GetLookupChange(), t.findSlotChange(ComputeSlot(key)))
 }
 
 func (t *ChangeTable) findSlotChange(slot Slot) model.LogIndex {
@@ -85,7 +95,10 @@ func (t *ChangeTable) findSlotChange(slot Slot) model.LogIndex {
 	return model.LogIndex(index)
 }
 
-// GetConfigChange bounds the last change to a bucket, an access key or anything else that every lookup reads.
+// GetLookupChange bounds the last entry that can change every lookup.
+func (t *ChangeTable) GetLookupChange() model.LogIndex { return model.LogIndex(t.lookupChange.Load()) }
+
+// GetConfigChange bounds that, and the last change to a bucket or an access key.
 func (t *ChangeTable) GetConfigChange() model.LogIndex { return model.LogIndex(t.configChange.Load()) }
 
 // GetClientChange bounds the last change to those, to a key or to an upload.

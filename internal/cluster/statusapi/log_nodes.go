@@ -27,6 +27,8 @@ type LogNodes struct {
 	// A change is acknowledged once QuorumSize nodes have synced it, in more than one FailureDomain.
 	QuorumSize    int    `json:"quorum"`
 	FailureDomain string `json:"failure_domain"`
+	// IsWide means that two of those nodes must be outside any one FailureDomain.
+	IsWide bool `json:"wide"`
 	// IsChanging means that the set is about to be replaced.
 	IsChanging bool `json:"changing"`
 	// NeedsFormerNodes means that a restore would still read entries from the nodes of an earlier set.

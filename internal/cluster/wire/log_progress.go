@@ -14,6 +14,9 @@ var (
 	MethodGetProgress = rpc.Method[ProgressRequest, LogProgress]{Name: "member.progress.get", Lane: rpc.LaneControl}
 	// MethodConfirmLog is an operator's decision to continue without the log nodes for which the leader waits.
 	MethodConfirmLog = rpc.Method[rpc.Empty, rpc.Empty]{Name: "member.confirm"}
+	// MethodReadEntries gives a leader applied entries that its own log lacks. Unlike MethodReadLog, it does not wait
+	// until the recovery log has stored them. A program that precedes model.Format6 lacks it.
+	MethodReadEntries = rpc.Method[ReadEntriesRequest, LogPage]{Name: "member.entries.read"}
 )
 
 // These texts are part of each refusal by a group that waits for data nodes or for MethodConfirmLog.
@@ -44,4 +47,11 @@ type LogProgress struct {
 type ProgressRequest struct {
 	Group uint64 `cbor:"1,keyasint"`
 	Term  uint64 `cbor:"2,keyasint"`
+}
+
+// ReadEntriesRequest selects the entries of Group that follow After, up to the index Through.
+type ReadEntriesRequest struct {
+	Group   uint64         `cbor:"1,keyasint"`
+	After   model.EntryID  `cbor:"2,keyasint"`
+	Through model.LogIndex `cbor:"3,keyasint"`
 }

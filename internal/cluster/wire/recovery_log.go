@@ -73,6 +73,8 @@ type TailState struct {
 	Inventory *TailInventory `cbor:"1740,keyasint,omitempty"`
 	// Space is nil in the answer of a release that overwrites its frames.
 	Space *TailSpace `cbor:"1760,keyasint,omitempty"`
+	// Disk is the node's data disk. A program that precedes model.Format6 omits it.
+	Disk model.DiskID `cbor:"2360,keyasint,omitempty"`
 }
 
 // ReadTailRequest selects the frames that end after AfterIndex.

@@ -237,7 +237,7 @@ func (t *Tail) Seal(request *wire.SealTailRequest) (_ *wire.TailState, err error
 func (t *Tail) describeState() *wire.TailState {
 	described := &wire.TailState{
 		Tail: t.state.Tail, PromisedEpoch: t.state.PromisedEpoch, Newest: t.state.Newest, UncoveredShare: 1,
-		Space: t.describeSpace(),
+		Space: t.describeSpace(), Disk: t.options.Disk,
 	}
 	if t.state.Overwritten == (recoverylog.Position{}) {
 		described.UncoveredShare = float64(t.livePageCount) / float64(max(t.getMaxPageCount(), t.livePageCount)+1)

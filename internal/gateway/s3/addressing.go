@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 
+	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/model"
 )
 
@@ -68,7 +69,7 @@ func (c *hostBucketCache) findBucket(version configVersion, host string) (bucket
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	bucket, isCached = c.bucketByHost[host]
-	return bucket, isCached && c.version == version
+	return bucket, isCached && c.version == version && version.number != indexquery.UnknownConfigVersion
 }
 
 func (c *hostBucketCache) storeBucket(version configVersion, host, bucket string) {

@@ -53,6 +53,7 @@ type Index interface {
 	GetLogNodes() (*indexcmd.LogNodes, model.LogIndex)
 	GetNewestSegment(previous model.LogIndex) recoverylog.SegmentRef
 	ListDataKeys() []model.DataKey
+	ListEffects(model.Proposal) []indexcmd.Effect
 }
 
 // Config connects a Core to its process.
@@ -69,8 +70,6 @@ type Config struct {
 	ScheduleTick func(delay time.Duration)
 	// RequestSegment, unless nil, is called when Core.GetTailUsage reaches wire.FillingShare. It does not block.
 	RequestSegment func()
-	// ResignLeadership, unless nil, tries for SuccessorTimeout to let another voter lead. It does not block.
-	ResignLeadership func()
 	// RecordCommit, unless nil, gets the times of a batch until it was applied, and from then until it was stored.
 	RecordCommit func(applyTime, storeTime time.Duration)
 	Random       *rand.Rand
@@ -90,6 +89,9 @@ type Core struct {
 	published atomic.Pointer[summary]
 	// storedHeader is that of the last frame that this process has stored, or nil.
 	storedHeader atomic.Pointer[recoverylog.FrameHeader]
+	// configSample and baseChanges may be nil. They are replaced under the mutex.
+	configSample atomic.Pointer[configSample]
+	baseChanges  atomic.Pointer[baseChanges]
 	// arrivals is used only inside Member.ProposeInOrder.
 	arrivals  arrivals.Table
 	admission admission
@@ -109,8 +111,10 @@ type Core struct {
 	witnesses  witnessWriter
 	// reports holds what each disk's last heartbeat to this process has stated.
 	reports map[model.DiskID]diskReport
-	// missingEntries outlasts a leadership.
-	missingEntries missingEntries
+	// placementHistory tells a leader which data nodes a later search would wait for.
+	placementHistory placementHistory
+	// nextBaseReadAt belongs to readBaseChanges.
+	nextBaseReadAt time.Time
 	// electionSearch looks for the end of the log while a restarted member knows no leader.
 	electionSearch       *Search
 	hasInformedElections bool
@@ -139,12 +143,21 @@ var errNotLeader error = model.Errorf(model.CodeNotLeader, "this metadata node i
 func (c *Core) resetGroup() {
 	c.stored.Store(&model.Witness{})
 	c.storedHeader.Store(nil)
+	c.configSample.Store(nil)
+	c.baseChanges.Store(nil)
 	c.memory, c.copiedIndex, c.leadership, c.reports = memory{}, 0, nil, map[model.DiskID]diskReport{}
+	c.placementHistory = placementHistory{}
 	c.witnesses = witnessWriter{sender: newSender(c.config.ReadClock, c.config.Random, c.locateNode)}
 }
 
 // Tick must be called about every TickInterval. A further call, as after an election, only saves time.
-func (c *Core) Tick() { c.update(func() {}) }
+func (c *Core) Tick() {
+	c.update(func() {
+		c.recordPlacement()
+		c.sampleConfig()
+		c.readBaseChanges()
+	})
+}
 
 // update runs change under the mutex, and then does everything that has become due.
 func (c *Core) update(change func()) {

@@ -79,7 +79,8 @@ func (c *Core) listDataAddresses() (addresses []string) {
 //
 // A tail file that was replaced never answers a seal again. A node that is only dead may, so the log leaves it only
 // for a new set, and only while the cluster has the nodes with which it must take writes (promise P6). A rollback to
-// before that change then goes unnoticed if the dead nodes return, and answer before any other.
+// before that change then goes unnoticed if the dead nodes return, and answer before any other. So the
+// repair delay remains only where too few nodes are up to rule that out (notices.go).
 func (c *Core) isLost(node recoverylog.Node) bool {
 	placementMap := c.config.Index.GetMap()
 	registered, report := placementMap.FindNodeByDisk(node.Disk), c.reports[node.Disk]
@@ -95,6 +96,11 @@ func (c *Core) isLost(node recoverylog.Node) bool {
 	}
 	isChanging := c.getLogNodes().ChangedAt > c.GetStoredIndex()
 	return registered.Health.IsDead && isChanging && upCount >= placementMap.GetReplicaCount()
+}
+
+func (c *Core) isDown(node recoverylog.Node) bool {
+	registered := c.config.Index.GetMap().FindNodeByDisk(node.Disk)
+	return registered == nil || registered.Health.IsDown
 }
 
 func hasJoined(node *ring.Node) bool {

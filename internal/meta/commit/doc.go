@@ -8,7 +8,7 @@
 // nothing is ever truncated, and a frame whose last entry an elected leader lacks proves that disks were rolled back.
 //
 //   - A commit waits for its own entry, even if the index has refused it.
-//   - A read waits for the last entry in its view that can change its answer (reads.go).
+//   - A read waits for the last entry in its view that can change its answer (reads.go and dependencies.go).
 //   - A witness names only a stored entry, so each request's witness also tells its receiver what is stored.
 //
 // A log node keeps each frame until a segment covers it, so a commit also waits for room in its file (admission.go).
@@ -27,9 +27,10 @@
 //
 // The index lists every set that may still get a frame, and the frames pass through the sets in that order (frames.go).
 // So any set can be replaced at any time, also one that has stored nothing. A set without a write quorum is left only
-// if its silent nodes are lost, or if an operator has abandoned it (override.go). The next set then stores the same
-// entries before any response depends on them. The first set of a lineage has its epoch in the index, and so needs
-// only a write quorum, like every later one.
+// if so many other data nodes know of the change that every search hears one (notices.go), if its silent nodes are
+// lost, or if an operator has abandoned it (override.go). The next set then stores the same entries before any response
+// depends on them. The first set of a lineage has its epoch in the index, and so needs only a write quorum, like every
+// later one.
 //
 // In format 4, witnesses take the place of frames (witnesses.go).
 package commit

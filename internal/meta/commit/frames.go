@@ -96,20 +96,23 @@ func (l *leadership) startFrame() {
 	if len(logNodes.Current.Nodes) == 0 || model.LogIndex(w.stored.Index) < logNodes.GetEarliestIndex() {
 		return // advance drops the epoch.
 	}
-	frame, key, err := c.buildFrame(w, logNodes)
+	frame, key, err := l.buildFrame(logNodes)
 	if err != nil {
-		return // The member is stopping, or leaves the frame to its successor.
+		return // The member is stopping, or is fetching the entries.
 	}
 	frame.Header.Stored = l.progress.Stored
 	header := frame.Header
 	network := w.limitQueueTimes(w.exchangeSpace(c.startCall), l.sender)
 	sendFrame := newFrameSender(network, frame, key, func() { l.handleRefusal(w) })
-	l.sender.startDelivery(&delivery{
+	// A search that was given up may have left a higher promise outside the set, which revokes nothing.
+	started := &notice{send: newFrameSender(c.startCall, frame, key, func() {})}
+	started.delivery = &delivery{
 		nodes: header.Nodes, hasBusyDisks: w.hasBusyDisks,
 		isLost: func(node recoverylog.Node) bool {
 			logNodes := c.getLogNodes()
 			sets := w.listRemainingSets(logNodes, w.cursor.Index)
-			return len(sets) > 1 && (logNodes.IsAbandoned(sets[0].Index) || c.isLost(node))
+			return len(sets) > 1 &&
+				(logNodes.IsAbandoned(sets[0].Index) || c.isLost(node) || (started.isComplete && c.isDown(node)))
 		},
 		send: func(node recoverylog.Node, address string, done func(error)) {
 			sendFrame(node, address, func(err error) {
@@ -120,7 +123,9 @@ func (l *leadership) startFrame() {
 			})
 		},
 		complete: func(isStored bool) { l.completeFrame(w, &header, isStored) },
-	})
+	}
+	l.notice = started
+	l.sender.startDelivery(started.delivery)
 }
 
 func (l *leadership) completeFrame(w *frameWriter, header *recoverylog.FrameHeader, isStored bool) {
@@ -139,7 +144,8 @@ func (l *leadership) completeFrame(w *frameWriter, header *recoverylog.FrameHead
 	}
 }
 
-func (c *Core) buildFrame(w *frameWriter, logNodes *indexcmd.LogNodes) (*recoverylog.Frame, *model.DataKey, error) {
+func (l *leadership) buildFrame(logNodes *indexcmd.LogNodes) (*recoverylog.Frame, *model.DataKey, error) {
+	c, w := l.core, l.writer
 	previousIndex, lastIndex := model.LogIndex(w.cursor.Index), c.status.Witness.Index
 	if changes := logNodes.ListChangesFrom(previousIndex); len(changes) > 1 {
 		lastIndex = min(lastIndex, changes[1].Index)
@@ -157,10 +163,8 @@ func (c *Core) buildFrame(w *frameWriter, logNodes *indexcmd.LogNodes) (*recover
 		}
 	}
 	if lastIndex > previousIndex {
-		entries, err := c.config.Storage.ReadEntries(uint64(previousIndex), uint64(lastIndex), maxFrameBytes)
+		entries, err := l.readEntries(w.cursor, lastIndex)
 		switch {
-		case errors.Is(err, replica.ErrTruncated) && c.deferToSuccessor(w.cursor):
-			return nil, nil, err
 		case errors.Is(err, replica.ErrTruncated) || (err == nil && key == nil):
 			// The position alone still exposes a rollback. A restore needs a checkpoint after the gap.
 			header.Last = c.findEntry(lastIndex)

@@ -40,6 +40,10 @@ type leadership struct {
 	// writer is nil without an epoch.
 	writer *frameWriter
 	sender *sender
+	// notice belongs to sender.current, or is outdated.
+	notice *notice
+	// fetch is nil unless the next frame waits for the entries of other members.
+	fetch *entryFetch
 	// trust is what the Member was told last.
 	trust replica.Trust
 	// highestEpoch is the highest one that a probe has found.
@@ -82,6 +86,7 @@ func (l *leadership) advance() {
 	if l.writer == nil && (l.progress.IsConfirmed || l.inheritance.isOver || l.hasSealed) {
 		l.advanceSearch(logNodes)
 	}
+	l.advanceNotice()
 	l.sender.advance()
 	l.announceSegment()
 	l.startFrame()
@@ -117,7 +122,7 @@ func (l *leadership) confirmTerm(reason string) {
 }
 
 func (l *leadership) dropEpoch() {
-	l.progress.Epoch, l.writer, l.search, l.sender.current = 0, nil, nil, nil
+	l.progress.Epoch, l.writer, l.search, l.sender.current, l.fetch = 0, nil, nil, nil, nil
 }
 
 // revokeConfirmation follows the news of a higher epoch. Another group may be acknowledging commits already.
@@ -132,6 +137,12 @@ func (l *leadership) advanceSearch(logNodes *indexcmd.LogNodes) {
 	c := l.core
 	if l.search == nil || l.searchedChange != logNodes.ChangedAt {
 		l.search = c.newSearch(logNodes)
+		l.search.config.ListUnheardNodes = func(hasAnswered func(model.DiskID) bool) []string {
+			if l.progress.IsConfirmed {
+				return nil
+			}
+			return c.listUnheardNodes(hasAnswered)
+		}
 		l.searchedChange, l.searchStartedAt = logNodes.ChangedAt, c.config.ReadClock()
 	}
 	l.search.Advance()
@@ -282,6 +293,8 @@ func (l *leadership) assessProblems() (problem, writeRefusal error) {
 	logNodes := c.getLogNodes()
 	hasLogNodes := len(logNodes.Current.Nodes) > 0
 	switch {
+	case l.fetch != nil && now.Sub(l.fetch.startedAt) >= silenceTimeout:
+		problem = newSilentMembersError(l.listAwaitedMembers())
 	case hasLogNodes && l.writer != nil:
 		return l.sender.assessQuorum(l.writer.getReceivers(logNodes, l.writer.stored.Index), true)
 	case l.progress.IsConfirmed && c.isAwaitingFirstSet():
@@ -308,7 +321,8 @@ func (l *leadership) assessProblems() (problem, writeRefusal error) {
 var (
 	errStarting   error = model.Errorf(model.CodeUnavailable, "the metadata leader is opening the recovery log")
 	errNoLogNodes error = model.Errorf(model.CodeUnavailable,
-		"the recovery log has no log nodes yet; it needs a running data node with a working tail file")
+		"the recovery log has no log nodes yet; start more data nodes with a working tail file, "+
+			"or run 'photostore member confirm' to continue on those that run")
 )
 
 func formatNames(names []string) string {

@@ -2,12 +2,14 @@ package commit
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/meta/consensus/replica"
 	"photostore/test/knownbug"
 )
@@ -25,65 +27,61 @@ func (s truncatedStorage) ReadEntries(after, through, maxBytes uint64) ([]model.
 	return s.Storage.ReadEntries(after, through, maxBytes)
 }
 
-// startLeaderWithoutEntries elects the second member, which lacks an entry that no log node has.
-func startLeaderWithoutEntries(t *testing.T) (_ *world, _ *group, resignationCount *int) {
+// startLeaderWithoutEntries elects the second member, which lacks an entry that no log node has, as do the members
+// with the indexes in lacking. The third member does not answer for entries.
+func startLeaderWithoutEntries(t *testing.T, lacking ...int) (*world, *group) {
 	w, g := startServingGroup(t, 3)
 	w.setTailsDown(true, 0, 1, 2)
 	g.getLeader().appendEntry("unstored", nil)
 	w.run(time.Second, g)
-	resignationCount, config := new(0), &g.members[1].core.config
-	config.Storage = truncatedStorage{config.Storage, uint64(len(g.log))}
-	config.ResignLeadership = func() { *resignationCount++ }
+	for _, index := range append(lacking, 1) {
+		config := &g.members[index].core.config
+		config.Storage = truncatedStorage{config.Storage, uint64(len(g.log))}
+	}
+	g.members[2].withholdsEntries = true
 	g.elect(g.members[1])
 	w.setTailsDown(false, 0, 1, 2)
-	w.run(SuccessorTimeout/2, g)
-	require.Equal(t, 1, *resignationCount)
-	return w, g, resignationCount
+	w.run(time.Second, g)
+	return w, g
 }
 
-func (w *world) hasFrameWithIndex(index uint64) bool {
-	for _, frame := range w.tails[0].frames {
-		if frame.Header.Previous.Index < index && index <= frame.Header.Last.Index {
-			return true
-		}
-	}
-	return false
+func TestLeaderFetchesTheEntriesThatItLacks(t *testing.T) {
+	w, g := startLeaderWithoutEntries(t)
+	w.requireCommit(g, "second")
+	w.requireCompleteLog(g, 1)
 }
 
-func TestLeaderThatLacksEntriesLeavesThemToItsSuccessor(t *testing.T) {
-	w, g, _ := startLeaderWithoutEntries(t)
-	g.elect(g.members[2])
+func TestLeaderWaitsForASilentMemberThatMayHoldItsMissingEntries(t *testing.T) {
+	w, g := startLeaderWithoutEntries(t, 0)
+	w.run(time.Minute, g)
+	require.ErrorContains(t, *g.getLeader().commit("refused"), "silent ("+g.members[2].address+")")
+	require.NoError(t, *g.getLeader().lookUp("first"))
+
+	g.members[2].withholdsEntries = false
 	w.run(time.Second, g)
 	w.requireCommit(g, "second")
-	for _, committed := range g.log[1:] {
-		require.True(t, w.hasFrameWithIndex(committed.id.Index), committed.id)
-	}
+	w.requireCompleteLog(g, 1)
 }
 
-func TestLeaderWithoutASuccessorSkipsTheEntriesThatItLacks(t *testing.T) {
-	w, g, _ := startLeaderWithoutEntries(t)
-	w.run(SuccessorTimeout, g)
+func TestLeaderSkipsTheEntriesThatEveryMemberLacks(t *testing.T) {
+	w, g := startLeaderWithoutEntries(t, 0, 2)
+	g.members[2].withholdsEntries = false
+	w.run(time.Second, g)
 	w.requireCommit(g, "second")
 }
 
-func TestKnownBugLeaderWithoutASuccessorLeavesAGap(t *testing.T) {
-	w, g, _ := startLeaderWithoutEntries(t)
+func TestKnownBugReplacementOfEveryMemberLeavesAGap(t *testing.T) {
+	w, g := startLeaderWithoutEntries(t, 0, 2)
+	g.members[2].withholdsEntries = false
+	w.run(time.Second, g)
 	unstoredIndex := g.members[1].core.config.Storage.(truncatedStorage).snapshotIndex
-	w.run(SuccessorTimeout, g)
-	w.requireCommit(g, "second")
+	hasEntry := func(frame recoverylog.Frame) bool {
+		return frame.Header.Previous.Index < unstoredIndex && unstoredIndex <= frame.Header.Last.Index
+	}
 	var violation error
-	if !w.hasFrameWithIndex(unstoredIndex) {
+	if g.getLeader().core.GetStoredIndex() > model.LogIndex(unstoredIndex) &&
+		!slices.ContainsFunc(w.tails[0].frames, hasEntry) {
 		violation = fmt.Errorf("no frame has entry %d", unstoredIndex)
 	}
 	knownbug.ExpectFailure(t, violation)
-}
-
-func TestLeaderResignsOnceForEachOtherVoter(t *testing.T) {
-	w, g, resignationCount := startLeaderWithoutEntries(t)
-	for range 2 {
-		g.elect(g.members[1])
-		w.run(SuccessorTimeout/2, g)
-	}
-	require.Equal(t, 2, *resignationCount)
-	w.requireCommit(g, "second")
 }

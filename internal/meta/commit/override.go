@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"errors"
+
 	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
@@ -30,7 +32,7 @@ func (c *Core) ConfirmLog(done func(error)) {
 	switch {
 	case l == nil:
 		done(errNotLeader)
-	case published.problem == nil:
+	case published.problem == nil && !errors.Is(published.writeRefusal, errNoLogNodes):
 		done(published.writeRefusal)
 	case state.Format < model.Format5:
 		finish(nil)

@@ -24,15 +24,14 @@ func (c *Core) FinishRead(request *wire.ReadRequest, response *wire.ReadResponse
 	status := c.config.Member.GetStatus()
 	c.observeWitness(request.Witness, &status)
 	finish := func(err error) {
-		response.State = c.DescribeState(response.State)
+		response.State = c.describeLookupState(response.State)
 		done(err)
 	}
-	viewIndex := response.State.Index
 	var lastChange model.LogIndex
 	rowQueryCount := 0
 	for index := range request.Queries {
 		if query := &request.Queries[index]; query.Resolve == nil || *query.Resolve != (indexquery.ResolveQuery{}) {
-			lastChange = max(lastChange, min(c.findLastChange(query, viewIndex), viewIndex))
+			lastChange = max(lastChange, c.findLastChange(query, &response.Results[index], &response.State))
 			rowQueryCount++
 		}
 	}
@@ -47,26 +46,6 @@ func (c *Core) FinishRead(request *wire.ReadRequest, response *wire.ReadResponse
 	default:
 		c.AwaitStored(lastChange, WaitTimeout, finish)
 	}
-}
-
-// findLastChange bounds the last entry that can change the answer to query. A query that it does not list depends
-// on every entry.
-func (c *Core) findLastChange(query *indexquery.Query, viewIndex model.LogIndex) model.LogIndex {
-	switch changes := c.config.Storage.GetChanges(); {
-	case query.ListObjects != nil:
-		return changes.FindRangeChange(&query.ListObjects.Range, c.GetStoredIndex(), viewIndex)
-	case query.Resolve != nil:
-		return changes.FindKeyChange(query.Resolve.Key)
-	case query.ListBuckets, query.ListAccessKeys, query.DataKeys, query.Restores:
-		return changes.GetConfigChange()
-	case query.ListUploads != nil, query.ListParts != nil, query.Manifests != nil, query.BucketUsage:
-		return changes.GetClientChange()
-	case query.Settings:
-		return max(changes.GetClientChange(), changes.GetSettingsChange())
-	case query.MapSince != nil:
-		return changes.GetControlChange()
-	}
-	return viewIndex
 }
 
 // AnswerQuorumRead serves wire.MethodQuorumRead, and never waits. answer is replica.Storage.AnswerQuorumRead.
@@ -89,14 +68,14 @@ func (c *Core) AnswerQuorumRead(
 	c.observeWitness(request.Witness, &status)
 	if storedIndex := c.GetStoredIndex(); response.Applied.Index > storedIndex {
 		// The table is read after the view, so it has every entry of the view.
-		changes := c.config.Storage.GetChanges()
 		for position := range request.Lookups {
-			if changes.FindKeyChange(request.Lookups[position].Key) > storedIndex {
+			bucket := response.Results[position].Bucket
+			if c.findLookupChange(&request.Lookups[position], bucket, &response.State) > storedIndex {
 				response.Unstored = append(response.Unstored, position)
 			}
 		}
 	}
-	response.State = c.DescribeState(response.State)
+	response.State = c.describeLookupState(response.State)
 	return response, nil
 }
 

@@ -58,6 +58,9 @@ type SearchConfig struct {
 	// ListLaterSets returns the sets that are known to follow end. They must answer too, because the log may have left
 	// the nodes of end without telling them.
 	ListLaterSets func(end *recoverylog.FrameHeader) []recoverylog.NodeSet
+	// ListUnheardNodes returns the names of the silent data nodes if they alone may know that the log has left the
+	// nodes of the end, and otherwise nil.
+	ListUnheardNodes func(hasAnswered func(model.DiskID) bool) []string
 	// IsObsolete selects the frames that are known not to end the log.
 	IsObsolete func(*recoverylog.FrameHeader) bool
 	// IsLost selects the log nodes without which the last frame may be stored again.
@@ -84,7 +87,8 @@ type Search struct {
 
 type searchRound struct {
 	// answers is in the order of the first answers.
-	answers []searchAnswer
+	answers       []searchAnswer
+	answeredDisks map[model.DiskID]bool
 	// dueTimes holds the time of the next call to each address, or zero while a call is pending.
 	dueTimes map[string]time.Time
 	// nextScanAt keeps a thousand answers from scanning a thousand addresses each.
@@ -131,7 +135,8 @@ func drawEpoch(highest recoverylog.Epoch, now time.Time, random *rand.Rand) reco
 }
 
 func (s *Search) beginRound(phase Phase, epoch recoverylog.Epoch) {
-	s.phase, s.epoch, s.round = phase, epoch, &searchRound{dueTimes: map[string]time.Time{}}
+	s.phase, s.epoch = phase, epoch
+	s.round = &searchRound{dueTimes: map[string]time.Time{}, answeredDisks: map[model.DiskID]bool{}}
 	s.sender = newSender(s.config.ReadClock, s.config.Random, s.locateNode)
 }
 
@@ -175,6 +180,7 @@ func (s *Search) acceptAnswer(answer searchAnswer) {
 	} else {
 		round.answers = append(round.answers, answer)
 	}
+	round.answeredDisks[answer.Disk] = true
 	round.highestEpoch = max(round.highestEpoch, answer.PromisedEpoch)
 	if s.phase != PhaseReading && s.phase != PhaseSealing {
 		return
@@ -188,7 +194,7 @@ func (s *Search) acceptAnswer(answer searchAnswer) {
 	sets := s.listAwaitedSets()
 	isAwaited := func(set recoverylog.NodeSet) bool { return !set.IsSealQuorum(s.hasAnswered) }
 	switch {
-	case len(sets) == 0 || slices.ContainsFunc(sets, isAwaited):
+	case len(sets) == 0 || slices.ContainsFunc(sets, isAwaited) || len(s.listUnheardNodes()) > 0:
 	case s.phase == PhaseReading:
 		s.phase = PhaseFound
 	case round.end == nil:
@@ -241,11 +247,20 @@ func (s *Search) hasAnswered(node recoverylog.Node) bool {
 	return synced.Index == 0 || (newest != nil && newest.GetPosition().Compare(synced) >= 0)
 }
 
-// ListSilentNodes returns the sorted names of the log nodes of which the search needs some more.
+func (s *Search) listUnheardNodes() []string {
+	if s.config.ListUnheardNodes == nil {
+		return nil
+	}
+	return s.config.ListUnheardNodes(func(disk model.DiskID) bool { return s.round.answeredDisks[disk] })
+}
+
+// ListSilentNodes returns the sorted names of the data nodes of which the search needs some more.
 func (s *Search) ListSilentNodes() (names []string) {
 	isAvailable, sets := s.hasAnswered, s.listAwaitedSets()
 	if s.sender.current != nil {
 		isAvailable, sets = s.sender.isAnswering, []recoverylog.NodeSet{s.sender.current.nodes}
+	} else {
+		names = s.listUnheardNodes()
 	}
 	for _, set := range sets {
 		for _, node := range set.Nodes {

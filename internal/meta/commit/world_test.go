@@ -27,6 +27,7 @@ import (
 const (
 	testCluster  = 7
 	replicaCount = 3
+	refusedKey   = "refused command"
 )
 
 var (
@@ -44,6 +45,9 @@ type world struct {
 	tails        []*tail
 	groups       []*group
 	calls        []pendingCall
+	format       model.Format
+	// configEffects has the entries that name no object. That of refusedKey changes nothing.
+	configEffects map[string]indexcmd.Effect
 	// logs holds, for each entry that any group has committed, the log that ends with it.
 	logs map[model.EntryID][]entry
 	// shown is the longest log that any response has depended on.
@@ -84,13 +88,16 @@ type group struct {
 
 // member implements Member, Storage and Index.
 type member struct {
-	world   *world
-	group   *group
-	address string
-	core    *Core
-	status  replica.GroupStatus
-	changes *quorumread.ChangeTable
-	history model.History
+	world         *world
+	group         *group
+	address       string
+	core          *Core
+	status        replica.GroupStatus
+	changes       *quorumread.ChangeTable
+	history       model.History
+	configVersion uint64
+	// withholdsEntries fails the calls of wire.MethodReadEntries.
+	withholdsEntries bool
 }
 
 type pendingCall struct {
@@ -103,7 +110,7 @@ func newWorld(t *testing.T, seed uint64, nodeCount int) *world {
 	registrations := ringtest.NewRegistrations(1, nodeCount)
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(seed, 1)), now: time.Unix(1, 0), logs: map[model.EntryID][]entry{},
-		placementMap: ringtest.NewMap(t, 16, replicaCount, registrations),
+		placementMap: ringtest.NewMap(t, 16, replicaCount, registrations), format: model.Format5,
 	}
 	for index, registration := range registrations {
 		w.tails = append(w.tails, &tail{node: recoverylog.Node{
@@ -134,7 +141,7 @@ func (w *world) startGroup(log []entry) *group {
 		addresses = append(addresses, fmt.Sprintf("group-%d-meta-%d", g.id, index))
 	}
 	for _, address := range addresses {
-		m := &member{world: w, group: g, address: address, changes: new(quorumread.ChangeTable)}
+		m := &member{world: w, group: g, address: address, changes: new(quorumread.ChangeTable), configVersion: 1}
 		m.status.Members, m.status.Voters = addresses, addresses
 		m.status.IsInitialized, m.status.Witness.Group = true, g.id
 		g.members = append(g.members, m)
@@ -202,7 +209,10 @@ func (m *member) appendEntry(key string, set *recoverylog.NodeSet) model.LogInde
 
 func (m *member) catchUp() {
 	for _, applied := range m.group.log[m.status.Witness.Index:] {
-		m.changes.RecordEffects(applied.id.Index, []indexcmd.Effect{{Key: applied.key}})
+		m.changes.RecordEffects(applied.id.Index, m.ListEffects(model.Proposal{Data: []byte(applied.key)}))
+		if _, isConfig := m.world.configEffects[applied.key]; isConfig && applied.key != refusedKey {
+			m.configVersion++
+		}
 		m.history, m.status.Witness.Term = m.history.Append(applied.id), applied.id.Term
 		m.status.Witness.Index++
 	}
@@ -226,6 +236,13 @@ func (m *member) GetNewestSegment(model.LogIndex) recoverylog.SegmentRef {
 	return recoverylog.SegmentRef{Last: model.EntryID{Index: m.group.segmentEnd}}
 }
 
+func (m *member) ListEffects(proposal model.Proposal) []indexcmd.Effect {
+	if effect, isKnown := m.world.configEffects[string(proposal.Data)]; isKnown {
+		return []indexcmd.Effect{effect}
+	}
+	return []indexcmd.Effect{{Key: string(proposal.Data)}}
+}
+
 func (m *member) ProposeInOrder(buildData func(uint64, time.Time) []byte, done replica.ProposalCallback) {
 	done(nil, m.appendEntry(string(buildData(m.status.Term, m.world.now)), nil), nil)
 }
@@ -239,7 +256,8 @@ func (m *member) ReadEntries(after, through, _ uint64) (entries []model.LogEntry
 
 func (m *member) GetState() indexquery.State {
 	return indexquery.State{
-		Cluster: testCluster, Index: m.status.Witness.Index, Format: model.Format5, SealingKey: testKey.ID,
+		Cluster: testCluster, Index: m.status.Witness.Index, Format: m.world.format, SealingKey: testKey.ID,
+		ConfigVersion: m.configVersion,
 	}
 }
 
@@ -293,7 +311,8 @@ func (m *member) recordLookup(view []entry, key string, state indexquery.State) 
 // lookUp is commit for a read through the read barrier.
 func (m *member) lookUp(key string) *error {
 	m.catchUp()
-	outcome, view, response := new(errUnreachable), m.getLog(), &wire.ReadResponse{State: m.GetState()}
+	outcome, view := new(errUnreachable), m.getLog()
+	response := &wire.ReadResponse{State: m.GetState(), Results: make([]indexquery.QueryResult, 1)}
 	request := &wire.ReadRequest{Queries: []indexquery.Query{{Resolve: &indexquery.ResolveQuery{Key: key}}}}
 	m.core.FinishRead(request, response, func(err error) {
 		if *outcome = err; err == nil {
@@ -312,7 +331,8 @@ func (m *member) lookUpInQuorum(key string) {
 func (m *member) answerQuorumRead(key string) error {
 	request := &quorumread.Request{Lookups: []indexquery.ResolveQuery{{Key: key}}}
 	response, err := m.core.AnswerQuorumRead(request, func() (*quorumread.Response, error) {
-		return &quorumread.Response{Applied: m.status.Witness, State: m.GetState()}, nil
+		results := make([]indexquery.ResolveResult, 1)
+		return &quorumread.Response{Applied: m.status.Witness, State: m.GetState(), Results: results}, nil
 	})
 	if err == nil && len(response.Unstored) == 0 {
 		m.recordLookup(m.getLog(), key, response.State)
@@ -372,6 +392,11 @@ func (w *world) serveCall(call pendingCall) (any, error) {
 	if request, isRequest := call.Request.(*wire.ProgressRequest); isRequest {
 		return receiver.core.GetProgress(request)
 	}
+	if request, isRequest := call.Request.(*wire.ReadEntriesRequest); isRequest && receiver.withholdsEntries {
+		return nil, errUnreachable
+	} else if isRequest {
+		return receiver.core.ReadEntries(request)
+	}
 	receiver.core.HandleProgress(call.Request.(*wire.LogProgress))
 	return nil, nil
 }
@@ -402,7 +427,7 @@ func (t *tail) serveCall(request any) (any, error) {
 		}
 	}
 	state := &wire.TailState{
-		Tail: t.node.Tail, PromisedEpoch: t.promised, Newest: t.newest, HasBusyDisk: t.hasBusyDisk,
+		Tail: t.node.Tail, PromisedEpoch: t.promised, Newest: t.newest, HasBusyDisk: t.hasBusyDisk, Disk: t.node.Disk,
 	}
 	if t.sizeBytes > 0 {
 		state.Space = &wire.TailSpace{SizeBytes: t.sizeBytes, UsedBytes: t.countUsedBytes(), IsDiskFull: t.isDiskFull}

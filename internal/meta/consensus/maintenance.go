@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -92,11 +93,15 @@ func (n *Node) truncateLog(usage vfs.DiskUsage, isDiskLow bool) error {
 	if n.config.GetArchivedIndex != nil {
 		retainedIndex = min(retainedIndex, uint64(n.config.GetArchivedIndex()))
 	}
+	storedIndex := uint64(math.MaxUint64)
+	if n.config.GetStoredIndex != nil {
+		storedIndex = uint64(n.config.GetStoredIndex())
+	}
 	maxBytes := usage.TotalBytes / logDiskDivisor
 	if isDiskLow {
 		maxBytes = 0
 	}
-	return n.storage.TruncateLog(retainedIndex,
+	return n.storage.TruncateLog(retainedIndex, storedIndex,
 		min(n.config.RetainedLogBytes, usage.TotalBytes/logDiskDivisor), maxBytes)
 }
 

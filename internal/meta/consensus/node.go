@@ -73,6 +73,8 @@ type Config struct {
 	WaitUntilStored func(ctx context.Context, index model.LogIndex) error
 	// GetArchivedIndex, unless nil, returns the index after which the recovery log still needs the entries.
 	GetArchivedIndex func() model.LogIndex
+	// GetStoredIndex, unless nil, returns the index after which the entries may exist only in the members' logs.
+	GetStoredIndex func() model.LogIndex
 }
 
 // Status is a summary of a Node.

@@ -97,8 +97,41 @@ func (c *Controller) chooseLogNodes(view View, fleet fleetReport) (_ recoverylog
 			candidates = append(candidates, candidate)
 		}
 	}
+	var placeholderIDs []model.NodeID
+	if view.Log.ChangedAt == 0 && view.Log.AbandonedAt == 0 {
+		for _, placeholder := range listPlaceholders(view.Map, candidates) {
+			candidates = append(candidates, placeholder)
+			placeholderIDs = append(placeholderIDs, view.Map.FindNodeByDisk(placeholder.Disk).ID)
+		}
+	}
 	next, current := lognodes.Choose(candidates, view.Map.GetTargetReplicaCount()), view.Log.getKeptSet()
-	return next, !next.Equal(current) && next.IsWriteQuorum(fleet.selectWorkingLogNodes(view.Map, nil))
+	isWorking := fleet.selectWorkingLogNodes(view.Map, placeholderIDs)
+	// Absent nodes keep their positions unless the log can leave them at once, since they may return before.
+	isAnyDisk := func(model.DiskID) bool { return true }
+	if !next.IsWriteQuorum(isWorking) && lognodes.IsNoticeQuorum(view.Map, current, isAnyDisk) {
+		isAbsent := func(candidate lognodes.Candidate) bool { return candidate.Fitness == lognodes.FitnessAbsent }
+		next = lognodes.Choose(slices.DeleteFunc(candidates, isAbsent), view.Map.GetTargetReplicaCount())
+	}
+	return next, !next.Equal(current) && next.IsWriteQuorum(isWorking)
+}
+
+// listPlaceholders returns the active nodes that candidates lacks, with the IDs of files that do not exist. They fill
+// the first set of a lineage up to the replica count, so that it has the quorum of a cluster that was never restored.
+// A set of only the nodes that run could be a single one, which no other could replace after its failure.
+func listPlaceholders(placementMap *ring.Map, candidates []lognodes.Candidate) (placeholders []lognodes.Candidate) {
+	for node := range placementMap.Nodes() {
+		isNode := func(candidate lognodes.Candidate) bool { return candidate.Disk == node.Disk }
+		if len(candidates) < placementMap.GetTargetReplicaCount() && node.State == ring.NodeActive &&
+			!slices.ContainsFunc(candidates, isNode) {
+			placeholders = append(placeholders, lognodes.Candidate{
+				Node: recoverylog.Node{
+					Tail: recoverylog.TailID(node.Disk), Disk: node.Disk, Name: node.Name, Address: node.Address,
+				},
+				Path: placementMap.GetDomainPath(node.ID), Fitness: lognodes.FitnessDead,
+			})
+		}
+	}
+	return placeholders
 }
 
 func (c *Controller) describeCandidate(view View, node *ring.Node, fleet fleetReport) (lognodes.Candidate, bool) {

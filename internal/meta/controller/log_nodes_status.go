@@ -20,7 +20,7 @@ func (c *Controller) describeLogNodes(view View, fleet fleetReport) *statusapi.L
 	set := view.Log.findDecisiveSet(isWorking)
 	_, isChangeDue := c.chooseLogNodes(view, fleet)
 	described := &statusapi.LogNodes{
-		Nodes: []statusapi.LogNode{}, QuorumSize: set.QuorumSize, FailureDomain: set.DomainLevel,
+		Nodes: []statusapi.LogNode{}, QuorumSize: set.QuorumSize, FailureDomain: set.DomainLevel, IsWide: set.IsWide,
 		IsChanging:       isChangeDue || view.Log.StoredIndex < view.Log.ChangedAt,
 		NeedsFormerNodes: view.Log.FormerChangedAt != 0 && view.Log.getCoveredIndex() < view.Log.ChangedAt,
 	}

@@ -117,6 +117,35 @@ func TestAbandonedLogNodesAreReplacedByThoseThatWork(t *testing.T) {
 	require.Equal(t, 2, f.logChangeCount)
 }
 
+// Each of the twelve racks has one position, and the two that remain would be no write quorum.
+func TestAbsentLogNodesLoseTheirPositionsIfTheLogCanLeaveAtOnce(t *testing.T) {
+	registrations := newRackedRegistrations(18, 12)
+	for index := 12; index < len(registrations); index++ {
+		registrations[index].Rack = registrations[index%2].Rack
+	}
+	f := newFleet(t, 16, registrations)
+	f.view.Log = &controller.LogView{}
+	f.runFor(time.Second)
+	require.True(t, f.getStatus().LogNodes.IsWide)
+	f.stopNodes(3, 4, 5, 6, 7, 8, 9, 10, 11, 12)
+	f.runFor(10 * time.Second)
+	require.ElementsMatch(t, []int{1, 2, 13, 14, 15, 16, 17, 18}, f.listLogNodes())
+}
+
+func TestFirstSetHasPositionsForTheNodesThatAreDown(t *testing.T) {
+	f := newFleet(t, 16, newRackedRegistrations(3, 1))
+	f.stopNodes(1, 2)
+	f.runFor(10 * time.Second)
+	f.controller, f.view.Log = controller.New(), &controller.LogView{}
+	f.runFor(10 * time.Second)
+	require.Empty(t, f.listLogNodes())
+
+	f.getNode(1).isStopped = false
+	f.runFor(10 * time.Second)
+	require.ElementsMatch(t, []int{1, 2, 3}, f.listLogNodes())
+	require.Equal(t, 2, f.view.Log.Current.QuorumSize)
+}
+
 func TestSmallClusterKeepsALogNodeUntilItIsDead(t *testing.T) {
 	f := newLoggingFleet(t, 6, 6)
 	f.stopNodes(1)

@@ -34,6 +34,8 @@ func NewNetwork(ctx context.Context, transport *rpc.Client) commit.Network {
 			startCall(ctx, transport, wire.MethodStoreWitness, request, call)
 		case *wire.ProgressRequest:
 			startCall(ctx, transport, wire.MethodGetProgress, request, call)
+		case *wire.ReadEntriesRequest:
+			startCall(ctx, transport, wire.MethodReadEntries, request, call)
 		case *uint64:
 			startCall(ctx, transport, wire.MethodGetConfirmation, request, call)
 		case *wire.LogProgress:

@@ -34,19 +34,13 @@ func (n *node) startCommitCore(address string, transport *rpc.Client, metrics pr
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 		ScheduleTick: func(delay time.Duration) { time.AfterFunc(delay, n.commits.Tick) },
 		RecordCommit: newCommitRecorder(metrics),
-		ResignLeadership: func() {
-			go func() {
-				ctx, cancel := context.WithTimeout(ctx, commit.SuccessorTimeout)
-				defer cancel()
-				n.group.ResignLeadership(ctx)
-			}()
-		},
 		RequestSegment: func() {
 			if keeper := n.keeper.Load(); keeper != nil {
 				keeper.RequestSegment()
 			}
 		},
 	})
+	n.hasCommitCore.Store(true)
 	go wait.Repeat(ctx, commit.TickInterval, n.commits.Tick)
 
 	wire.MethodPushProgress.HandleInline(n.server,
@@ -57,6 +51,10 @@ func (n *node) startCommitCore(address string, transport *rpc.Client, metrics pr
 	wire.MethodGetProgress.Handle(n.server,
 		func(_ context.Context, request *wire.ProgressRequest) (*wire.LogProgress, error) {
 			return n.commits.GetProgress(request)
+		})
+	wire.MethodReadEntries.Handle(n.server,
+		func(_ context.Context, request *wire.ReadEntriesRequest) (*wire.LogPage, error) {
+			return n.commits.ReadEntries(request)
 		})
 	wire.MethodGetConfirmation.Handle(n.server, func(_ context.Context, term *uint64) (*model.Witness, error) {
 		return n.commits.GetOldConfirmation(*term)
@@ -106,6 +104,15 @@ func (n *node) getArchivedIndex() model.LogIndex {
 		return math.MaxUint64
 	}
 	return model.LogIndex(n.index.GetRecoveryChain().Newest.Last.Index)
+}
+
+// getStoredIndex implements consensus.Config.GetStoredIndex. The segments count too, because a member that has just
+// started knows of no frame.
+func (n *node) getStoredIndex() model.LogIndex {
+	if !n.hasCommitCore.Load() {
+		return n.getArchivedIndex()
+	}
+	return max(n.commits.GetStoredIndex(), n.getArchivedIndex())
 }
 
 func (n *node) handleConfirmLog(ctx context.Context, operator string, _ *rpc.Empty) (*rpc.Empty, error) {

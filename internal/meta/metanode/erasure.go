@@ -213,6 +213,10 @@ func (n *node) runErasureStep(ctx context.Context, progress *erasureProgress, in
 		progress.Log, progress.Index = pebblewipe.Cursor{}, pebblewipe.Cursor{}
 	}
 	if !progress.Log.IsDone {
+		if storedIndex := n.getStoredIndex(); storedIndex < progress.PreviousStart.Index {
+			// The later entries may be in no frame and must stay, so this pass does not advance ErasedUntil.
+			progress.PreviousStart = erasureMark{Index: storedIndex}
+		}
 		progress.Log, err = n.group.EraseLog(ctx, progress.PreviousStart.Index, progress.Log)
 		return err
 	}

@@ -75,6 +75,8 @@ type node struct {
 	logger *slog.Logger
 	// commits decides when a response may be sent.
 	commits *commit.Core
+	// hasCommitCore guards commits for the goroutines of group, which start earlier.
+	hasCommitCore atomic.Bool
 	// keeper belongs to the last term that this node has led.
 	keeper       atomic.Pointer[logchain.Keeper]
 	newBlobStore func(*metaclient.Client) logchain.BlobStore
@@ -157,7 +159,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		Name: config.Name, Address: config.AdvertiseAddress,
 		Directory: raftDirectory, FS: fileSystem, ReserveBytes: config.ReserveBytes,
 		Verifier: index.CheckpointVerifier{}, GetLineage: n.getLineage,
-		WaitUntilStored: n.waitUntilStored, GetArchivedIndex: n.getArchivedIndex,
+		WaitUntilStored: n.waitUntilStored, GetArchivedIndex: n.getArchivedIndex, GetStoredIndex: n.getStoredIndex,
 		StageBackup: restorer.stageState, CheckServing: restorer.checkServing,
 		StateMachine: n.index, Prefetch: n.index.Prefetch, Server: server,
 		Credentials: config.Credentials, Logger: config.Logger, Metrics: config.Metrics,

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -423,6 +424,6 @@ func (c *cluster) requireRefusal() {
 
 func (c *cluster) truncateLogs() {
 	for _, m := range c.listRunning() {
-		require.NoError(c.t, m.storage.TruncateLog(m.core.GetRetainedIndex(), 256, 1024))
+		require.NoError(c.t, m.storage.TruncateLog(m.core.GetRetainedIndex(), math.MaxUint64, 256, 1024))
 	}
 }

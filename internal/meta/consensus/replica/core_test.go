@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -181,7 +182,7 @@ func TestLogIsRetainedForLaggingMemberUpToLimit(t *testing.T) {
 	catchUp := func(maxBytes uint64) int {
 		c.crash(lagging)
 		c.commit(30)
-		require.NoError(t, leader.storage.TruncateLog(leader.core.GetRetainedIndex(), 256, maxBytes))
+		require.NoError(t, leader.storage.TruncateLog(leader.core.GetRetainedIndex(), math.MaxUint64, 256, maxBytes))
 		require.Less(t, leader.storage.GetLogSize(), maxBytes+256)
 		c.start(lagging)
 		c.requireConverged()
@@ -190,6 +191,19 @@ func TestLogIsRetainedForLaggingMemberUpToLimit(t *testing.T) {
 	require.Equal(t, 0, catchUp(1<<20))
 	require.Equal(t, 1, catchUp(1024))
 	require.Same(t, leader, c.waitForLeader())
+}
+
+func TestLogKeepsUnstoredEntriesBeyondItsLimit(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader := c.waitForLeader()
+	c.commit(30)
+	storedIndex := leader.storage.GetHistory().LastIndex
+	c.commit(30)
+	require.NoError(t, leader.storage.TruncateLog(math.MaxUint64, storedIndex, 256, 0))
+	_, err := leader.storage.ReadEntries(storedIndex, storedIndex+1, 1)
+	require.NoError(t, err)
+	_, err = leader.storage.ReadEntries(storedIndex-1, storedIndex, 1)
+	require.ErrorIs(t, err, replica.ErrTruncated)
 }
 
 func TestLeaderLearnsOfLowDisk(t *testing.T) {

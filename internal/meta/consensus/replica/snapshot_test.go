@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -153,7 +154,7 @@ func TestNextLeaderStillHasTheLogThatALaggingMemberNeeds(t *testing.T) {
 	leader, lagging, successor := c.waitForLeader(), c.listFollowers()[0], c.listFollowers()[1]
 	truncateSuccessorLog := func() {
 		c.runTicks(2 * ticksPerSecond)
-		require.NoError(t, successor.storage.TruncateLog(successor.core.GetRetainedIndex(), 256, 1<<20))
+		require.NoError(t, successor.storage.TruncateLog(successor.core.GetRetainedIndex(), math.MaxUint64, 256, 1<<20))
 	}
 	c.crash(lagging)
 	c.commit(30)

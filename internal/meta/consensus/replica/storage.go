@@ -207,8 +207,9 @@ func (s *Storage) Checkpoint(directory string) (model.AppliedPosition, error) {
 }
 
 // TruncateLog removes old entries that the state machine has made durable. It keeps the newest
-// minBytes, and also the entries after retainedIndex as far as they fit in maxBytes.
-func (s *Storage) TruncateLog(retainedIndex, minBytes, maxBytes uint64) error {
+// minBytes, and also the entries after retainedIndex as far as they fit in maxBytes. It keeps every entry after
+// storedIndex, which the recovery log may lack.
+func (s *Storage) TruncateLog(retainedIndex, storedIndex, minBytes, maxBytes uint64) error {
 	s.installMutex.RLock()
 	defer s.installMutex.RUnlock()
 	size := s.log.GetSize()
@@ -223,7 +224,7 @@ func (s *Storage) TruncateLog(retainedIndex, minBytes, maxBytes uint64) error {
 	if err := errors.Join(upperErr, lowerErr, worthwhileErr); err != nil {
 		return err
 	}
-	index := min(max(retainedIndex, lowerIndex), upperIndex, uint64(s.machine.GetPosition().Index))
+	index := min(max(retainedIndex, lowerIndex), upperIndex, storedIndex, uint64(s.machine.GetPosition().Index))
 	if index < worthwhileIndex {
 		return nil
 	}
