@@ -109,8 +109,9 @@ func TestReadsContinueBesideAnUnstoredAccessKey(t *testing.T) {
 	_, err = wire.MethodCommit.Call(t.Context(), c.ConnectMetadata().GetTransport(), address, &wire.CommitRequest{
 		AcceptsPending: true,
 		Batch: codec.Marshal(indexcmd.Batch{
-			Version: indexcmd.BatchVersion, Cluster: state.Cluster, Lineage: state.Lineage, Generation: state.Generation,
-			Commands: []indexcmd.Command{{CreateAccessKey: &model.AccessKey{ID: "unstored", Secret: "secret"}}},
+			Version: indexcmd.BatchVersion, Cluster: state.Cluster, Lineage: state.Lineage,
+			Generation: state.Generation,
+			Commands:   []indexcmd.Command{{CreateAccessKey: &model.AccessKey{ID: "unstored", Secret: "secret"}}},
 		}),
 	})
 	require.NoError(t, err)
