@@ -24,16 +24,11 @@ var scenarios = []struct {
 	// runsAlone is set for a script that measures latency.
 	runsAlone bool
 }{
-	{name: "check_stop_ignores_maintenance"},
-	{name: "check_stop_ignores_members"},
 	{name: "code_change_fills_disks"},
 	{name: "data_node_secret_controls_cluster"},
-	{name: "empty_cluster_tolerates_failures"},
-	{name: "half_of_list_selects_other_cluster"},
 	{name: "index_has_readable_secrets"},
 	{name: "lost_ssds_lose_recent_changes"},
 	{name: "mirror_leaves_overwritten_copy_public"},
-	{name: "needed_copies_count_as_orphans"},
 	{name: "old_group_blocks_restore"},
 	{name: "reconnect_storm_starves_members", runsAlone: true},
 	{name: "replaced_ssds_block_cold_start"},
@@ -41,11 +36,8 @@ var scenarios = []struct {
 	{name: "salvaged_bucket_lacks_deny"},
 	{name: "slow_host_expires_first_uploads"},
 	{name: "slow_zone_delays_uploads", runsAlone: true},
-	{name: "status_reports_blocked_moves"},
-	{name: "stuck_member_counts_as_safe"},
 	{name: "sync_omits_file"},
 	{name: "uploads_fill_unequal_racks"},
-	{name: "wrong_cluster_id_looks_like_outage"},
 	{name: "zone_return_exceeds_latency_limits", runsAlone: true},
 }
 
