@@ -10,18 +10,21 @@ Beside one overwrite a second, all three attempts of the SDK failed.
 **Fix.** The gateway sends a refused PUT of several blobs again as a backdated one, and the index orders it before its client's first later change.
 That is linearizable, because the two requests overlap. A held body takes the same position, so it never replaces that change. With versioning it becomes a noncurrent version.
 
-Only an internal upload records whether somebody has seen that a PUT is absent, and at first a PUT had one only after its first 8 MiB. From format 6, a PUT that is signed in its header
-also gets one when its body has taken 500 ms. A change whose date is 2 s later follows the PUT's signature by over a second.
+**Cost.** Such a PUT takes up to two more commits and a probe.
 
-**Cost.** An overtaken PUT takes up to two more commits and a probe. Each PUT of up to 8 MiB whose body takes over 500 ms takes one more commit, unless it is presigned.
+**Limits.** At least 7 of those 12 uploads still get 503, because they would undo the change and cannot precede it. Only an internal upload records whether somebody has seen that a PUT is absent.
 
-**Limit.** A change that has seen the key's versions cannot follow the PUT: one with a condition, the removal of a version by its ID, or a change of tags or ACL with versioning.
-The PUT could then only follow that change, which [a held body with the same bytes](../attempt-rule.md#requests-that-look-the-same) must not. It gets 503, and so does one whose internal upload the index could not create before the change.
+| Case | Why it cannot precede the change |
+|---|---|
+| The PUT has at most 8 MiB, or the change comes during its first 8 MiB | It has no internal upload yet |
+| The change sets tags or an ACL with versioning, removes a version by its ID, or has a condition | The change has seen the key's versions |
 
 | Option | Outcome |
 |---|---|
-| Ignore the removal of a version, since both orders leave the same versions | Built and removed: [it revived a deleted key](held-put-revives-purged-key.md). |
+| Ignore the removal of a version, since both orders leave the same versions | Built and removed: [it revived a deleted key](held-put-revives-purged-key.md). The count of 7 was measured with it |
 | Take a body without gaps as proof that the client waits | Rejected: a proxy can forward a buffered body steadily |
+| Create an internal upload for every body that takes over a second | Built for 500 ms in e4f78f02, and removed. It ended the first case, but also admitted abandoned PUTs that are refused today, which with versioning left a noncurrent version of a deleted key. It cost one more commit for each slow PUT, and so more commits the more a gateway is overloaded |
 
-**Tests.** `TestSmallSlowPutPrecedesItsClientsDelete`, `TestSlowPutPrecedesALaterChangeOfItsClient`, `TestSlowPutIsRefusedIfItsUploadBeganAfterItsClientsDelete`
+**Tests.** `TestSlowPutPrecedesALaterChangeOfItsClient`, `TestSlowPutIsRefusedIfItsUploadBeganAfterItsClientsDelete`
 and the last case of `TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient`.
+`TestKnownBugSmallSlowPutIsRefusedAfterItsClientsDelete` shows the first case.

@@ -79,15 +79,12 @@ func (t *transfer) storeAndCommit(
 	}
 
 	for {
-		finishCreation := t.createUploadIfSlow(ctx)
 		capacity, err := t.prepareBlob(ctx)
 		if err != nil {
-			finishCreation()
 			return result, err
 		}
 		blob := allocateBlob(int(capacity))
 		isLast, err := t.receiveBlob(blob)
-		finishCreation()
 		if err == nil && isLast {
 			defer blob.releaseBuffer()
 			return t.commitLastBlob(ctx, blob, buildCommand)
