@@ -75,4 +75,4 @@ and restarts every gateway under load.
 
 ## Further cases and limits
 
-- Through nginx, a DELETE or a copy with a body of 4 KiB or more gets 400, and so does a key whose `..` segments lead above the root of the URL. An upload that its gateway does not read for 15 s gets 504.
+- Through nginx, a DELETE or a copy with a body of 4 KiB or more gets 400, and so does a key that has U+0000 or whose `..` segments lead above the root of the URL. An upload that its gateway does not read for 15 s gets 504.

@@ -42,3 +42,12 @@ func (c client) TestSelfCopyOfDeletedSourceFailsPrecondition(t *testing.T) {
 		}
 	}
 }
+
+func (c client) TestSelfCopyOntoADeleteMarkerFailsIfMatchLikeAPut(_ *testing.T) {
+	c.enableVersioning()
+	version := c.send("PUT", "key", "hello").expectStatus(200).header.Get("x-amz-version-id")
+	c.send("DELETE", "key", "").expectStatus(204)
+	c.send("PUT", "key", "hello", "If-Match: *").expectError(404, "NoSuchKey")
+	c.send("PUT", "key", "", c.formatSourceHeader("key")+"?versionId="+version, "If-Match: *").
+		expectError(404, "NoSuchKey")
+}

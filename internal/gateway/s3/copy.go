@@ -182,7 +182,7 @@ func (h *Handler) copyObject(r *request, put objects.PutRequest) error {
 		return err
 	}
 	object, err := h.storeCopy(r, put, source, cmp.Or(algorithm, source.object.Checksum.Algorithm))
-	if isSelfCopy && model.CodeOf(err) == model.CodeNoSuchKey {
+	if put.Condition.IfVersion != 0 && model.CodeOf(err) == model.CodeNoSuchKey {
 		return model.Errorf(model.CodePreconditionFailed, "the key %q was deleted during the copy", r.key)
 	} else if err != nil {
 		return err
