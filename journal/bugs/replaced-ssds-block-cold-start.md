@@ -14,6 +14,6 @@ A node whose data disk returns to a stopped state, and whose SSD is lost too, no
 
 **Rejected.** Moving the file to the data disk at each stop needs no new name. But a rollback of that disk alone would then outrank the newer file on the SSD.
 
-**What remains.** After a crash, the lost SSDs may have held the only proof of a rollback, so the cold start still waits for `member confirm`.
+**What remains.** After a crash, the lost SSDs may have held the only proof of a rollback, so the cold start still waits for `member confirm`. Its error now says which nodes run on a new tail file.
 
-**Tests.** `TestClusterStartsWithNewSSDsAfterACleanStop`, `TestTailSurvivesTheReplacementOfItsSSDOnlyAfterACleanStop` and `TestTailOnTheSSDOutranksTheCopyOfAnEarlierStop`.
+**Tests.** `TestClusterStartsWithNewSSDsAfterACleanStop`, `TestColdStartCallsNoRunningNodeSilent`, `TestTailSurvivesTheReplacementOfItsSSDOnlyAfterACleanStop` and `TestTailOnTheSSDOutranksTheCopyOfAnEarlierStop`.

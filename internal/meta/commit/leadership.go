@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -304,7 +305,7 @@ func (l *leadership) assessProblems() (problem, writeRefusal error) {
 	case !hasLogNodes && l.progress.IsConfirmed:
 		return nil, nil
 	case !hasLogNodes && now.Sub(l.startedAt) >= coldStartTimeout:
-		problem = newRollbackCheckError(c.listUncheckedNodes())
+		problem = newRollbackCheckError(c.listUncheckedNodes(), nil)
 	case l.search == nil || now.Sub(l.searchStartedAt) < coldStartTimeout:
 		return nil, errStarting
 	case l.progress.IsConfirmed:
@@ -313,7 +314,7 @@ func (l *leadership) assessProblems() (problem, writeRefusal error) {
 		// That is no reason to fence yet: the frame may be of a history that was given up.
 		problem = newMissingEntriesError(l.search.ListSilentNodes())
 	default:
-		problem = newRollbackCheckError(l.search.ListSilentNodes())
+		problem = newRollbackCheckError(l.search.ListSilentNodes(), l.search.listNodesWithNewTails())
 	}
 	return problem, problem
 }
@@ -329,10 +330,22 @@ func formatNames(names []string) string {
 	return strings.Join(names[:min(len(names), maxListedNodeCount)], ", ")
 }
 
-func newRollbackCheckError(names []string) error {
+// newRollbackCheckError takes the names of all awaited nodes, and of those among them that run without their frames.
+func newRollbackCheckError(names, runningNames []string) error {
+	names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(runningNames, name) })
+	var causes, remedies []string
+	if len(names) > 0 || len(runningNames) == 0 {
+		causes = append(causes, fmt.Sprintf("%d data nodes are silent (%s)", len(names), formatNames(names)))
+		remedies = append(remedies, "start them")
+	}
+	if len(runningNames) > 0 {
+		causes = append(causes, fmt.Sprintf("%d data nodes run on a new tail file (%s)",
+			len(runningNames), formatNames(runningNames)))
+		remedies = append(remedies, "return their former --log-dir")
+	}
 	return model.Errorf(model.CodeUnavailable,
-		"%s while %d data nodes are silent (%s); start them, or run 'photostore member confirm' "+
-			"if no metadata disk was rolled back", wire.RollbackCheckReason, len(names), formatNames(names))
+		"%s while %s; %s, or run 'photostore member confirm' if no metadata disk was rolled back",
+		wire.RollbackCheckReason, strings.Join(causes, " and "), strings.Join(remedies, " or "))
 }
 
 func newMissingEntriesError(names []string) error {

@@ -273,6 +273,19 @@ func (s *Search) ListSilentNodes() (names []string) {
 	return slices.Compact(names)
 }
 
+// listNodesWithNewTails returns the sorted names of the awaited log nodes that answer from another tail file.
+func (s *Search) listNodesWithNewTails() (names []string) {
+	for _, set := range s.listAwaitedSets() {
+		for _, node := range set.Nodes {
+			if s.round.answeredDisks[node.Disk] && s.findAnswer(node.Tail) < 0 {
+				names = append(names, node.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 func (s *Search) locateNode(node recoverylog.Node) []string {
 	if index := s.findAnswer(node.Tail); index >= 0 {
 		return []string{s.round.answers[index].address}
