@@ -112,10 +112,12 @@ func (n *Node) discardStaleSnapshot() error {
 	if _, err := n.config.FS.Stat(directory); err != nil || !n.stagedMutex.TryLock() {
 		return nil
 	}
-	defer n.stagedMutex.Unlock()
-	if n.CheckReady() != nil {
+	// Without a leader the barrier lasts until the next call is due, so Restore would never find the mutex free.
+	n.stagedMutex.Unlock()
+	if n.CheckReady() != nil || !n.stagedMutex.TryLock() {
 		return nil
 	}
+	defer n.stagedMutex.Unlock()
 	isInUse, err := queryCore(n, func(core *replica.Core) (bool, error) { return core.IsUsingStagedDirectory(), nil })
 	if isInUse || err != nil {
 		return nil
