@@ -18,4 +18,5 @@ The test is `TestMachineWithTwoHostLabelsHoldsOneCopy`. This needs format 6, and
 Neither value is enough alone: an address may belong to a NAT or be reused, and clones of a running machine share a boot ID. Cloned images share `/etc/machine-id`, and containers lack it. The boot ID only connects the
 labels, so a reboot moves nothing on a machine with one label. One with two labels counts as two hosts between the registrations of its nodes after a reboot.
 
-**What remains.** Nodes of one machine that also differ in their addresses look like two machines. A mistyped zone or rack on all nodes of a host looks exactly like a new one.
+**What remains.** Nodes of one machine that also differ in their addresses look like two machines, as `TestKnownBugMachineWithTwoAddressesAndLabelsHoldsTwoCopies` shows.
+The boot ID alone would also merge the containers or network namespaces that stand for hosts in a trial. A mistyped zone or rack on all nodes of a host looks exactly like a new one.

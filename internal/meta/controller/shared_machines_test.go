@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/ring/ringtest"
+	"photostore/test/knownbug"
 )
 
 // newFleetWithMistypedHost has four machines of two disks. The first disk states another host than the second,
@@ -44,4 +45,20 @@ func TestMachineWithTwoHostLabelsHoldsOneCopy(t *testing.T) {
 	}
 	require.Zero(t, countSharedPartitions(1))
 	require.Positive(t, countSharedPartitions(9), "two machines behind one NAT are two hosts")
+}
+
+func TestKnownBugMachineWithTwoAddressesAndLabelsHoldsTwoCopies(t *testing.T) {
+	t.Parallel()
+	registrations := ringtest.NewRegistrations(1, 4) // Each has its own address, and is a host of its own.
+	for index := range registrations {
+		registrations[index].BootID = uint64(max(index, 1))
+	}
+	f := newFleet(t, partitionCount, registrations)
+	var failure error
+	for partition := range f.view.Map.Partitions() {
+		if partition.IsHolder(f.getNodeID(1)) && partition.IsHolder(f.getNodeID(2)) {
+			failure = fmt.Errorf("one machine has two copies of partition %d", partition.ID)
+		}
+	}
+	knownbug.ExpectFailure(t, failure)
 }
