@@ -69,7 +69,7 @@ func TestUploadsContinueInAZoneWithOneRack(t *testing.T) {
 }
 
 func TestChangesContinueAfterTheLossOfEveryLogNode(t *testing.T) {
-	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 3, DataNodeCount: 11, ReplicaCount: 2})
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 3, DataNodeCount: 13, ReplicaCount: 2})
 	c.WaitForLogNodes(8)
 	c.WaitUntilSettled()
 	harness.WaitUntil(t, func() error { return c.photos.PutObject(t.Context(), "photo", nil) })
