@@ -119,7 +119,11 @@ func (c *restoreCommand) applyFormerIndex(ctx context.Context, client *metaclien
 		UseFormer: func(use func(indexread.Index) error) error {
 			return source.UseIndex(ctx, index.Config{}, func(former *index.Index) error {
 				ids = model.NewIDCodec(former.GetState().IDKey)
-				search.Former = localIndex{index: former}
+				placementMap, err := client.RefreshMap(ctx)
+				if err != nil {
+					return err
+				}
+				search.Former = localIndex{former, placementMap, client.GetTransport()}
 				return errors.Join(use(search.Former), search.Close())
 			})
 		},

@@ -10,4 +10,6 @@
 
 **Cost.** The first missing blob makes the command list every disk, and read the records of the blobs that are newer than the backup. `--until` keeps its search of the log, which is far shorter.
 
-**Test.** `TestEveryRestoreFindsTheBlobsOfAReencryptionAfterItsBackup`.
+**Correction.** An independent test of this fix found that it missed coded objects, because it compared the stripes with the running index instead of the backup's.
+
+**Tests.** `TestEveryRestoreFindsTheBlobsOfAReencryptionAfterItsBackup`, and the re-encryption in `TestCodedObjects`.

@@ -91,7 +91,8 @@ func (c *codedCluster) checkExactRestore() {
 }
 
 func (c *codedCluster) checkReencryptionAndDeletes() {
-	formerBlob := c.locateObject(formatPhotoKey(0)).Blobs[0]
+	formerBlob, backup := c.locateObject(formatPhotoKey(0)).Blobs[0], filepath.Join(c.t.TempDir(), "backup")
+	c.Run("backup", backup)
 	c.Run("data-key", "rotate", "--now")
 	c.Run("data-key", "reencrypt")
 	c.Run("cold", "scan", "--wait")
@@ -105,6 +106,12 @@ func (c *codedCluster) checkReencryptionAndDeletes() {
 	c.waitForCollection()
 	c.requireOverhead(1.9)
 	c.requireObjects()
+
+	// Only the deleted photos have lost their bytes. The others have them in the new stripes.
+	preview := c.Run("restore", "--dry-run", backup)
+	for number := range photoCount {
+		require.Equal(c.t, number%3 == 1, strings.Contains(preview, "/"+formatPhotoKey(number)+","), preview)
+	}
 }
 
 // checkRestoreWithLoss restores an index whose replicas and stripes the disks have all replaced.

@@ -142,9 +142,11 @@ type rewinder struct {
 // Run returns a report even with an error, once it may have changed something.
 func Run(ctx context.Context, cluster Cluster, options Options) (*Report, error) {
 	r := &rewinder{Options: options, cluster: cluster, recreatedIDs: map[model.BucketID]model.BucketID{}}
-	clock, _, err := indexread.RunQuery(ctx, cluster, indexquery.Query{Clock: true})
+	clock, state, err := indexread.RunQuery(ctx, cluster, indexquery.Query{Clock: true})
 	if err != nil {
 		return nil, err
+	} else if err := rewindguard.CheckFormat(state.Format); err != nil {
+		return nil, fmt.Errorf("%w, or restore the backup with --accept-loss on empty metadata nodes", err)
 	}
 	r.start.clock = clock.RetentionClock
 	// The guard precedes the construction of the former index, which can take hours.

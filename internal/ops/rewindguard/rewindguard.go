@@ -42,14 +42,8 @@ func CheckFormat(format model.Format) error {
 	return nil
 }
 
-// Begin precedes every read on which the run bases a change. It commits nothing in a dry run.
+// Begin follows CheckFormat, and precedes every read on which the run bases a change. It commits nothing in a dry run.
 func Begin(ctx context.Context, index Index, request indexcmd.BeginRewind, isDryRun bool) (*Guard, error) {
-	_, state, err := indexread.RunQuery(ctx, index, indexquery.Query{LastID: true})
-	if err != nil {
-		return nil, err
-	} else if err := CheckFormat(state.Format); err != nil {
-		return nil, err
-	}
 	guard := &Guard{index: index, target: request.Target}
 	if isDryRun {
 		return guard, nil

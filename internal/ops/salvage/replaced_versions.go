@@ -12,15 +12,14 @@ import (
 	"photostore/internal/cluster/metaclient"
 	"photostore/internal/cluster/model"
 	"photostore/internal/ops/fsck"
-	"photostore/internal/ops/indexread"
 )
 
 // ReplacementSearch finds the blobs that a version of a backup got after it, by a re-encryption or by the rewrite of
 // a copy. The backup names only the former ones, which have been collected. The first search lists every disk.
 type ReplacementSearch struct {
-	// Cluster has the data nodes and the data keys, and Former the index of the backup.
+	// Cluster has the data nodes and the data keys, and Former the index of the backup with the present map.
 	Cluster *metaclient.Client
-	Former  indexread.Index
+	Former  fsck.Index
 	// WorkDirectory is that of Options.
 	WorkDirectory string
 

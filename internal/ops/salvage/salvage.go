@@ -29,6 +29,7 @@ import (
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/ops/fsck"
 	"photostore/internal/ops/indexread"
 )
 
@@ -110,7 +111,7 @@ func newSalvager(index *metaclient.Client, options Options) *salvager {
 }
 
 // findRecords scans the disks for the blobs that compared lacks. The caller removes the table.
-func (s *salvager) findRecords(ctx context.Context, compared indexread.Index) (*recordTable, error) {
+func (s *salvager) findRecords(ctx context.Context, compared fsck.Index) (*recordTable, error) {
 	if err := s.loadCluster(ctx); err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
+	"photostore/internal/ops/fsck"
 	"photostore/internal/ops/indexread"
 )
 
@@ -99,7 +100,7 @@ func (s *salvager) excludeUncertainNodes() {
 }
 
 // scanDisks adds to the record table every stored blob that no version names.
-func (s *salvager) scanDisks(ctx context.Context, index indexread.Index, records *recordTable) error {
+func (s *salvager) scanDisks(ctx context.Context, index fsck.Index, records *recordTable) error {
 	// An upload that was in progress at the backup has its first blobs among these.
 	unlinked := blobSet{}
 	err := walkUnlinkedBlobs(ctx, index, func(id model.BlobID, _ model.UploadID) { unlinked[id] = struct{}{} })
@@ -122,7 +123,7 @@ func (s *salvager) scanDisks(ctx context.Context, index indexread.Index, records
 			progress.ScannedShare = float64(start+step) / float64(partitionCount)
 		})
 	}
-	return s.scanStripes(ctx, records, unlinked)
+	return s.scanStripes(ctx, index, records, unlinked)
 }
 
 func (s *salvager) scanRange(

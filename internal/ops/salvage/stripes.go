@@ -24,8 +24,8 @@ const (
 )
 
 // scanStripes adds to the record table each member of an unindexed stripe that no version names.
-func (s *salvager) scanStripes(ctx context.Context, records *recordTable, unlinked blobSet) error {
-	failures, err := fsck.WalkUnindexedStripes(ctx, s.index, func(stripes []*fsck.UnindexedStripe) error {
+func (s *salvager) scanStripes(ctx context.Context, compared fsck.Index, records *recordTable, unlinked blobSet) error {
+	failures, err := fsck.WalkUnindexedStripes(ctx, compared, func(stripes []*fsck.UnindexedStripe) error {
 		var members []*record
 		for _, found := range stripes {
 			for shard, label := range found.Labels {
@@ -40,7 +40,7 @@ func (s *salvager) scanStripes(ctx context.Context, records *recordTable, unlink
 			}
 		}
 		for group := range slices.Chunk(members, membersPerQuery) {
-			if err := s.addUnnamedMembers(ctx, records, group, unlinked); err != nil {
+			if err := s.addUnnamedMembers(ctx, compared, records, group, unlinked); err != nil {
 				return err
 			}
 		}
@@ -63,7 +63,7 @@ func isDecodable(found *fsck.FoundStripe) bool {
 }
 
 func (s *salvager) addUnnamedMembers(
-	ctx context.Context, records *recordTable, members []*record, unlinked blobSet,
+	ctx context.Context, compared fsck.Index, records *recordTable, members []*record, unlinked blobSet,
 ) error {
 	ids, queries := make([]model.BlobID, len(members)), make([]indexquery.Query, len(members))
 	for index, member := range members {
@@ -72,7 +72,7 @@ func (s *salvager) addUnnamedMembers(
 			Partition: s.placementMap.LocateBlob(member.Ref.ID).ID, From: member.Ref.ID, Limit: 1,
 		}
 	}
-	results, _, err := s.index.QueryAll(ctx, append(queries, indexquery.Query{Stripes: ids}))
+	results, _, err := compared.QueryAll(ctx, append(queries, indexquery.Query{Stripes: ids}))
 	if err != nil {
 		return err
 	}
