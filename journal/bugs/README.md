@@ -20,7 +20,9 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [`backup` failed if its source stopped during the download](backup-ends-with-its-source.md)
 - [`backup` hung if the disk of the first member hung](backup-hangs-on-hung-member.md)
 - [A transfer in progress lost its memory to new ones](begun-transfer-loses-its-memory.md)
+- [Two branches of one state reused version IDs](branches-reuse-version-ids.md)
 - [Cached bucket settings exceeded a gateway's memory](bucket-cache-exceeds-memory.md)
+- [One unstored change of a bucket blocked every read](bucket-change-blocks-all-reads.md)
 - [`bucket list` missed a version that was backdated later](bucket-list-misses-backdated-version.md)
 - [ListBuckets ignored `bucket-region`](bucket-region-ignored.md)
 - [Bucket settings exceeded a member's memory](bucket-settings-exceed-member-memory.md)
@@ -38,6 +40,8 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [After an upgrade, `check-erased` named a tag that no blob held](check-erased-names-unsealed-tag.md)
 - [`check-erased` skipped an archive behind a symbolic link](check-erased-skips-linked-archive.md)
 - [`check-stop` allowed stopping the last source](check-stop-allowed-last-source.md)
+- [`node check-stop` announced a repair that a maintenance postpones](check-stop-ignores-maintenance.md)
+- [`node check-stop` allowed the end of the majority](check-stop-ignores-members.md)
 - [An election restarted the upload of a checkpoint](checkpoint-upload-and-elections.md)
 - [After a kill during its start, a member called its intact index corrupt](checkpoint-without-manifest.md)
 - [`clock set` accepted the clock of one slow host](clock-set-accepts-one-slow-host.md)
@@ -55,6 +59,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [`member confirm` did not end an outage if the same log nodes were chosen again](confirm-awaits-rolled-back-nodes.md)
 - [Writes behind nginx deadlocked at the connection limit](confirmations-deadlock-at-connection-limit.md)
 - [Commits waited behind the confirmations of a returning zone](confirmations-delay-commits.md)
+- [The console was blank, kept an old lookup, and omitted reasons](console-is-blank-or-keeps-an-old-lookup.md)
 - [A hung console showed an old outage, with a new time](console-shows-old-outage.md)
 - [A backup between salvage and the copy back returned a re-encrypted upload twice](continued-restore-duplicates-reencryption.md)
 - [A continued restore took the kind of the restore that continued it](continued-restore-loses-its-kind.md)
@@ -102,12 +107,15 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [finish-restore dropped the objects of nodes that restarted](drop-without-an-answer.md)
 - [A late disk lost the objects that were written after the restore](dropped-upload-of-the-new-lineage.md)
 - [A dry run of a restore never ended under load](dry-run-under-load.md)
+- [A cluster without a data node tolerated two failures](empty-cluster-tolerates-failures.md)
 - [An empty or repeated argument selected other objects](empty-or-repeated-selection.md)
 - [An empty path meant the working directory](empty-path-is-working-directory.md)
 - [An upload with `Content-Encoding: my-aws-chunked` was refused](encoding-contains-aws-chunked.md)
 - [Erased records counted as copies](erased-records-counted-as-copies.md)
 - [`check-erased` accepted a directory without the backups](erasure-check-accepts-empty-backup-directory.md)
+- [`check-erased` certified a returned object that had been moved](erasure-check-ignores-moved-objects.md)
 - [`check-erased` certified objects that had been brought back](erasure-check-ignores-returned-objects.md)
+- [`check-erased` missed a departed disk's files in an unused `--log-dir`](erasure-check-ignores-unused-log-directory.md)
 - [`check-erased` trusted an earlier checkpoint of the recovery log](erasure-check-trusts-a-superseded-checkpoint.md)
 - [`check-erased` certified an object whose bucket had just been deleted](erasure-deleted-bucket.md)
 - [A fast clock let `check-erased` select a generation before the deletion](erasure-fast-clock.md)
@@ -128,6 +136,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [`finish-restore` did not wait for format 4](finish-restore-runs-at-format-3.md)
 - [`finish-restore` skipped a late disk that had just registered](finish-restore-skips-starting-disk.md)
 - [A backup from before the first upload lacked the first data key](first-data-key-newer-than-backup.md)
+- [A lifecycle rule deleted the first uploads after a suspension](first-uploads-after-a-suspension-expire.md)
 - [The test of returned space depended on the scheduler](flaky-space-test.md)
 - [A flipped bit in `.flash-directories` let `check-erased` pass](flipped-bit-in-flash-list.md)
 - [A restore without silent nodes reused sequencers and version IDs](forced-restore-continues-its-lineage.md)
@@ -156,15 +165,18 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [One fast clock hid the age of all later backups](future-backup-time.md)
 - [`check-erased` passed over a delete marker with a future date](future-date-passes-check-erased.md)
 - [A gateway that started before its members kept using another cluster](gateway-keeps-wrong-cluster.md)
+- [Half of `--meta` selected another cluster](half-of-list-selects-other-cluster.md)
 - [A member hung after a failed fsync](hang-after-failed-sync.md)
 - [HAProxy could not return an object with many metadata fields](haproxy-header-count.md)
 - [HAProxy dropped the request after an early refusal](haproxy-hides-close.md)
 - [A header that stalled got status 400](header-timeout-status.md)
 - [A held attempt took effect after its retry had been answered](held-attempt-follows-its-retry.md)
 - [A PUT whose body a proxy held revived a deleted object](held-body-revives-object.md)
+- [A held DELETE followed its unnumbered retry into a new bucket](held-delete-in-a-new-bucket.md)
 - [A held PUT revived a key whose versions its client had removed](held-put-revives-purged-key.md)
 - [A long release name left the storage nodes without pods](helm-long-name-creates-no-pods.md)
 - [A `helm upgrade` that added zones deleted every node](helm-upgrade-deletes-the-nodes-of-a-zone.md)
+- [A hold or a gap in the log left a destroyed photo public at the mirror](hold-leaves-public-version.md)
 - [Huge pages let a metadata node exceed `--memory`](huge-pages-exceed-memory.md)
 - [One hung disk stopped all writes](hung-disk-stopped-writes.md)
 - [One hung disk failed commits if it was alone in the second rack](hung-rack-fails-commits.md)
@@ -184,6 +196,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [copy-back --keys replaced a version with an older one](keys-revert-newer-version.md)
 - [Labels and disk identities](labels-and-disk-identity.md)
 - [One large entry stopped all changes while other files filled the log nodes' disks](large-entry-blocks-a-full-tail.md)
+- [`restore --accept-loss --until` dropped the photo whose listed time it was given](last-resort-accepts-listed-time.md)
 - [After a fork, a late disk revived deleted versions](late-disk-after-fork.md)
 - [After an upgrade during a restore of 0.2.0, late disks erased uploads](late-disk-erases-uploads-after-old-restore.md)
 - [A late disk revived a purged key in a recreated bucket](late-disk-revives-purged-key.md)
@@ -191,6 +204,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Data nodes loaded a slow group more than a healthy one](late-heartbeats-multiply-calls.md)
 - [A request that had waited for the gateway looked new](late-request-dates.md)
 - [A write that was held across the end of an upgrade brought back a deleted key](late-write-across-the-rise-of-the-format.md)
+- [An abandoned write undid a change of its own batch](late-write-in-one-batch.md)
 - [Restoring an older and then a newer backup destroyed a multipart object](later-backup-drops-salvaged-copies.md)
 - [A leader's wrong clock misreported the backup's age](leader-clock-misreports-backup-age.md)
 - [`hel-1` and `hel-01` were two zones](leading-zero-after-letter-l-splits-a-zone.md)
@@ -209,6 +223,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [The state of a log directory kept a disk's photos offline](log-directory-stops-the-start.md)
 - [The log nodes were chosen by the reports of former processes](log-nodes-from-former-reports.md)
 - [One lost blob kept its partition from moving](lost-blob-blocks-partition.md)
+- [The loss of the log nodes stopped changes for the repair delay](lost-log-nodes-stop-changes.md)
 - [`restore --accept-loss` dropped the segments before a lost one](lost-segment-hides-earlier-ones.md)
 - [A failed sync on a metadata node could lose its error text](lost-sync-error.md)
 - [Damage to one member's older write-ahead log made the data nodes delete acknowledged objects](lost-write-ahead-log.md)
@@ -221,9 +236,11 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A slow fetch of the placement map was repeated without end](map-fetch-repeated-without-end.md)
 - [A version that a marker's removal promoted passed the date conditions of a removed one](marker-removal-gives-stale-304.md)
 - [Delete markers displaced the versions that a lifecycle rule retains](markers-count-as-retained-versions.md)
+- [One unreadable sector in two tail files stopped the cluster](medium-error-in-tail-file.md)
 - [`member add` called a data node "too old"](member-add-of-data-node.md)
 - [`member add` let lifecycle rules use the clock of the former sole member](member-add-trusts-one-clock.md)
 - [The monitoring port named every bucket and access key](metrics-name-buckets-and-keys.md)
+- [`check-migration` passed a photo that had become public through a lost tag](migration-check-ignores-lost-tags.md)
 - [`check-migration` passed an object that the target's policy published](migration-check-ignores-target-policy.md)
 - [`check-migration` took a policy with a condition for a public one](migration-conditional-policy.md)
 - [`check-migration` ignored a policy that restricts a public ACL](migration-deny-policy.md)
@@ -295,6 +312,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [The mirror ignored a restore of its destination](mirror-restored-destination.md)
 - [A change of tags hid an emptied destination](mirror-retagged-sample.md)
 - [The lag omitted accepted changes that a full destination refused](mirror-retries-hide-lag.md)
+- [A mirror's retry did not always supersede its unanswered write](mirror-retry-number.md)
 - [A rollback left a deleted key in the queue](mirror-rollback-keeps-deleted-key.md)
 - [A second hold omitted the keys that were still held](mirror-second-hold.md)
 - [The correction of a shared fast clock hid the lag](mirror-shared-clock-hides-lag.md)
@@ -319,6 +337,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [The monitoring port kept incomplete requests for ever](monitoring-port-without-timeout.md)
 - [CreateMultipartUpload ignored its condition](multipart-creation-condition.md)
 - [A multipart upload of a key with a control character failed](multipart-response-invalid-xml.md)
+- [`fsck` called needed copies orphans](needed-copies-count-as-orphans.md)
 - [Writes that had waited for an election got a needless 503](needless-refusals-across-elections.md)
 - [A new leader allowed uploads for a moment although a metadata disk was full](new-leader-ignores-full-disk.md)
 - [A leader on a new disk left a gap in the recovery log](new-leader-skips-entries.md)
@@ -326,9 +345,12 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [An upload that its client had abandoned undid later writes behind nginx](nginx-hides-close.md)
 - [Writes left nginx's ports in TIME_WAIT](nginx-keeps-time-wait.md)
 - [nginx logged usable presigned URLs](nginx-logs-signatures.md)
+- [A reload of nginx failed the writes of a stopping gateway](nginx-reload-during-a-stop.md)
 - [nginx sent an applied write to a second gateway](nginx-resends-writes.md)
+- [nginx sent requests to a gateway that was cut off from its cluster](nginx-selects-isolated-gateway.md)
 - [Slow TLS handshakes made nginx answer 502](nginx-slow-handshakes.md)
 - [nginx refused a small upload in small chunks](nginx-small-chunks.md)
+- [A read through nginx hung on a paused gateway](nginx-waits-for-paused-gateway.md)
 - [An abandoned DELETE removed a later PUT behind nginx](nginx-write-without-body.md)
 - [A data node named no cause when inodes ran out](no-free-inodes.md)
 - [A mirror left a public version of a photo that was made private](noncurrent-copy-stays-public.md)
@@ -338,6 +360,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A backup from before the upgrade was restored over a newer checkpoint](old-backup-overrides-a-newer-checkpoint.md)
 - [An old disk erased the last copies](old-disk-erased-last-copies.md)
 - [One old disk of a removed member fenced a healthy group](old-disk-of-removed-member-fences-group.md)
+- [Members from before a restore blocked the next one if the data nodes had new ports](old-group-misses-new-ports.md)
 - [After a restore from the survivor, the returning majority served deleted objects](old-majority-serves-after-restore.md)
 - [An old restore blocked an undo after the upgrade](old-restore-blocks-undo-after-upgrade.md)
 - [One host counted as two](one-host-counted-as-two.md)
@@ -350,6 +373,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [The event of a backdated copy followed those of later edits](overtaken-copy-reverses-events.md)
 - [An overwrite that 0.1.0 acknowledged after the backup was never copied back](overwrite-of-format-1-stays-as-older.md)
 - [Overwrites fail on hard disks that have room (open)](overwrites-outrun-compaction.md)
+- [An overwritten photo stayed public at a mirror with versioning](overwritten-copy-stays-public.md)
 - [The copy back took its own version for a client's write](own-copy-counts-as-changed.md)
 - [A paced upload got 503 on a healthy cluster](paced-upload-counts-as-delay.md)
 - [Compaction and repair filled disks with padding](padded-copies-fill-disks.md)
@@ -362,6 +386,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [The preview of a restore ignored the end of a stale backup's log](preview-ignores-log-tail.md)
 - [A prompt upload of the JavaScript SDK counted as a held attempt](prompt-upload-counts-as-late.md)
 - [A GET returned a deleted object after one metadata disk was rolled back](quorum-read-from-unconfirmed-term.md)
+- [A destination at its quota lost both names of a renamed photo](quota-loses-renamed-object.md)
 - [A raised date misled `undo`, the copy back and `check-erased`](raised-date-misleads-undo-and-salvage.md)
 - [A read-only disk never registered](read-only-disk-never-registered.md)
 - [With the read-only credential, `object locate` found no intact copy](read-only-locate-finds-no-copy.md)
@@ -401,17 +426,22 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A different second completion was confirmed](repeated-completion-unchecked.md)
 - [Host names that repeat in each rack defeated the racks](repeated-host-names.md)
 - [A policy lost the restriction in a repeated key](repeated-policy-key.md)
+- [A repeated restore hung without output](repeated-restore-starves.md)
 - [A repeated restore copied no upload back](repeated-restore-strands-uploads.md)
 - [Repeated restores dropped versions whose bytes were on the disks](repeated-restores-drop-versions.md)
+- [A repeated `undo` took back the writes that the first had skipped](repeated-undo-reverts-skipped-writes.md)
 - [A repeated upload of 0.1.0 erased an object's attributes in a restore](repeated-upload-of-format-1-erases-attributes.md)
 - [A replaced disk lost its retirement](replaced-disk-lost-its-retirement.md)
 - [After the loss of two disks, a restore left acknowledged uploads out](replaced-disks-hide-uploads.md)
+- [New SSDs blocked the start of a cleanly stopped cluster](replaced-ssds-block-cold-start.md)
 - [A PUT that a proxy had held revived a deleted object](request-delayed-by-a-proxy.md)
 - [The request log took a client's word for its address](request-log-believes-forwarded-address.md)
 - [`member resolve` erased the other members before it had checked the chosen one](resolve-erases-before-verifying.md)
 - [`member resolve` named the time of the restart as the index's state](resolve-prints-restart-time.md)
+- [A member's restart after the loss of one of two zones stops all service (open)](restart-after-loss-of-zone.md)
 - [A metadata node's restart waited for a compaction](restart-waits-for-a-compaction.md)
 - [After a power loss, two dead data nodes stopped the cluster](restart-waits-for-two-dead-disks.md)
+- [Three forms of `restore` called a re-encrypted version lost](restore-calls-rewritten-version-lost.md)
 - [A restore cannot return bytes that have been collected (a limit)](restore-cannot-return-collected-bytes.md)
 - [A restore gave a version the bytes of another upload with the same MD5 digest](restore-confuses-equal-md5.md)
 - [A restore drill on a removed member fenced the serving group](restore-drill-fences-serving-group.md)
@@ -421,6 +451,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [After the restore of a first backup, check-erased did not ask for the backups](restore-forgets-its-backup.md)
 - [`finish-restore` was slow for a key with thousands of uploads](restore-is-slow-for-a-hot-key.md)
 - [`finish-restore` failed if the backup was taken while a metadata disk was full](restore-keeps-index-full.md)
+- [A restore left the recovery log on one node](restore-leaves-one-log-node.md)
 - [`restore --until` listed an object as without bytes that `finish-restore` repaired](restore-lists-repairable-object.md)
 - [A restore loses a copy of an object onto itself](restore-loses-copy-onto-itself.md)
 - [A restore lost the empty objects that followed the backup](restore-loses-empty-objects.md)
@@ -432,6 +463,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [`restore --until` called a re-encrypted object lost](restore-until-ignores-reencrypted-blobs.md)
 - [`restore --until` undid what clients did while it ran](restore-until-undoes-concurrent-changes.md)
 - [A restore waited without end for members that had fenced themselves](restore-waits-for-fenced-members.md)
+- [A restore without a write quorum served no read](restore-without-write-quorum-blocks-reads.md)
 - [The restore of an unfinished adoption revived a deleted bucket](restored-adoption-revives-deleted-bucket.md)
 - [The inventory of a restored bucket never ran](restored-inventory-has-no-destination.md)
 - [A restore brought back the pause of background work](restored-pause.md)
@@ -441,6 +473,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Two retired nodes that were switched off disabled the outcome `incomplete`](retired-nodes-disable-incomplete.md)
 - [An active node was called retired](retired-verdict-for-active-node.md)
 - [A retirement left stripes that survived no host failure](retirement-crowds-stripes.md)
+- [A retransmitted write undid a later one behind a proxy](retransmitted-write-behind-a-proxy.md)
 - [A retransmitted write of a closed socket undid a later one](retransmitted-write.md)
 - [A retry with an earlier date did not refuse its first attempt](retry-with-earlier-date.md)
 - [A restarted metadata group waited for dead nodes whose addresses were reused](reused-addresses-block-restarted-group.md)
@@ -455,6 +488,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A restore changed the ETag, parts and checksum of a multipart object](salvage-joins-multipart-object.md)
 - [A restore dropped user metadata whose names begin with salvage-](salvage-metadata-dropped.md)
 - [`finish-restore` omits the copies after the backup (open)](salvage-omits-shared-copies.md)
+- [A salvaged bucket lacked the `Deny` statements of its source](salvaged-bucket-lacks-deny.md)
 - [A re-encrypted multipart upload lost its checksum in a restore](salvaged-reencryption-loses-checksum.md)
 - [The scrub never ended a pass on a node that kept receiving uploads](scrub-follows-the-writer.md)
 - [The scrub of a small store never ended](scrub-never-ended.md)
@@ -470,9 +504,11 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Segments filled small disks for good](segments-fill-small-disks.md)
 - [A copy onto itself differed from the manual](self-copy-answers.md)
 - [A copy onto itself evaded a key's restrictions](self-copy-evades-restrictions.md)
+- [A copy of an old version onto a deleted key named the wrong cause](self-copy-misnames-failed-condition.md)
 - [A large copy onto itself outlasts the client's read timeout](self-copy-outlasts-read-timeout.md)
 - [A proxy that removed a signed `Expect` header caused 403](signed-expect-header.md)
 - [A stale `--meta` entry selected its cluster while the right members were down](silent-entries-select-other-cluster.md)
+- [The archive trusted the only date of an earlier release's checkpoint](single-date-expires-a-backup.md)
 - [Two tests of slow clients failed on a machine that had carried much loopback traffic](slow-client-tests-depend-on-kernel-cache.md)
 - [With one slow clock and one member down, a new backup was 20 hours old](slow-clock-and-stopped-member-misreport-ages.md)
 - [A write under a slow clock made `undo` silently skip a key](slow-clock-backdates-history.md)
@@ -503,8 +539,11 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [During a restore, status called unsearched disks safe to switch off](status-gives-up-unsearched-disks.md)
 - [The status said that writes work while the former log nodes blocked them](status-ignores-the-former-log-nodes.md)
 - [The status omitted a failed upload log](status-omits-failed-upload-log.md)
+- [The status announced moves that could not run](status-reports-blocked-moves.md)
+- [The status understated the quorum of the log nodes](status-understates-log-quorum.md)
 - [A stopped mirror's report covered later deletes after a clock correction](stopped-mirror-covers-later-deletes.md)
 - [A stopping gateway dropped a write without an answer](stopping-gateway-drops-write.md)
+- [The status counted a member that could never catch up](stuck-member-counts-as-safe.md)
 - [The intact members of an undecodable stripe kept one copy](survivors-of-undecodable-stripe.md)
 - [The tail file kept a log directory above its size](tail-file-exceeds-log-size.md)
 - [A takedown policy at the destination blocked the mirror](takedown-policy-blocks-mirror.md)
@@ -561,3 +600,4 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [Writes were acknowledged into an unlinked segment](writes-to-unlinked-segment.md)
 - [A sole member's wrong clock at `init` made lifecycle rules early or late](wrong-clock-at-init.md)
 - [A wrong clock on the archive's host deleted its history](wrong-clock-empties-archive.md)
+- [A wrong cluster ID or a revoked credential looked like an outage](wrong-cluster-id-looks-like-outage.md)
