@@ -117,33 +117,38 @@ func (c *Core) describeLookupState(view indexquery.State) indexquery.State {
 	return c.DescribeState(view)
 }
 
-// baseChanges describes the unstored entries that precede this member's log, because a restore or a snapshot has
-// supplied them. The member's own table has those as a change to every key.
+// baseChanges describes the unstored entries that the member's own table has as a change to every key: those that a
+// restore or a snapshot has supplied, and those that were too old to be decoded at a start or while catching up.
 type baseChanges struct {
 	// table covers the entries up to lastIndex.
 	table     quorumread.ChangeTable
 	lastIndex atomic.Uint64
 }
 
-// readBaseChanges asks the log nodes for those entries while the leader reports that it cannot store them.
+// readBaseChanges reads those entries while the leader reports that it cannot store them. It asks the log nodes for
+// the ones that precede this member's log.
 func (c *Core) readBaseChanges() {
-	published := c.published.Load()
-	if published.problem == nil || published.confirmedTerm == 0 || c.config.ReadClock().Before(c.nextBaseReadAt) {
+	if published := c.published.Load(); published.problem == nil || published.confirmedTerm == 0 {
+		return
+	}
+	afterIndex := c.getDescribedIndex()
+	lastIndex := uint64(min(c.config.Storage.GetChanges().GetLookupChange(), c.status.Witness.Index))
+	if afterIndex >= lastIndex {
+		return
+	}
+	entries, err := c.config.Storage.ReadEntries(afterIndex, lastIndex, maxFrameBytes)
+	if err == nil {
+		c.addBaseChanges(entries)
+	}
+	if !errors.Is(err, replica.ErrTruncated) || c.config.ReadClock().Before(c.nextBaseReadAt) {
 		return
 	}
 	c.nextBaseReadAt = c.config.ReadClock().Add(baseReadInterval)
-	afterIndex := c.getDescribedIndex()
-	if afterIndex >= uint64(c.status.Witness.Index) {
-		return
-	}
-	if _, err := c.config.Storage.ReadEntries(afterIndex, afterIndex+1, 1); !errors.Is(err, replica.ErrTruncated) {
-		return
-	}
 	request := &wire.ReadTailRequest{Cluster: c.config.Index.GetState().Cluster, AfterIndex: afterIndex}
 	for _, node := range c.getLogNodes().GetSetAfter(model.LogIndex(afterIndex)).Nodes {
 		startCall(c.startCall, c.locateNode(node)[0], request, func(page *wire.TailPage, err error) {
 			for index := 0; err == nil && index < len(page.Frames); index++ {
-				c.addBaseChanges(&page.Frames[index])
+				c.addBaseChanges(c.openFrame(&page.Frames[index]))
 			}
 		})
 	}
@@ -158,16 +163,24 @@ func (c *Core) getDescribedIndex() uint64 {
 	return index
 }
 
-// addBaseChanges ignores a frame that is of another history, or that does not continue the described entries.
-func (c *Core) addBaseChanges(frame *recoverylog.Frame) {
-	header, describedIndex := &frame.Header, c.getDescribedIndex()
+// openFrame returns nil for a frame that is of another history, or that cannot be opened.
+func (c *Core) openFrame(frame *recoverylog.Frame) []model.LogEntry {
 	key := findKey(c.config.Index.ListDataKeys(), frame.Entries.Seal.Key)
-	if header.Previous.Index > describedIndex || header.Last.Index <= describedIndex || key == nil ||
-		!c.holdsFrame(header) {
-		return
+	if key == nil || !c.holdsFrame(&frame.Header) {
+		return nil
 	}
 	entries, err := frame.Entries.Open(key)
 	if err != nil {
+		return nil
+	}
+	return entries
+}
+
+// addBaseChanges ignores consecutive entries that do not continue the described ones.
+func (c *Core) addBaseChanges(entries []model.LogEntry) {
+	describedIndex := c.getDescribedIndex()
+	if len(entries) == 0 || entries[0].ID.Index-1 > describedIndex ||
+		entries[len(entries)-1].ID.Index <= describedIndex {
 		return
 	}
 	base := c.baseChanges.Load()
@@ -181,6 +194,6 @@ func (c *Core) addBaseChanges(frame *recoverylog.Frame) {
 			base.table.RecordEffects(entry.ID.Index, c.config.Index.ListEffects(proposal))
 		}
 	}
-	base.lastIndex.Store(header.Last.Index)
+	base.lastIndex.Store(entries[len(entries)-1].ID.Index)
 	c.baseChanges.Store(base)
 }

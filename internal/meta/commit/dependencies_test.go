@@ -104,3 +104,26 @@ func TestRestoredGroupBlocksOnlyTheKeysOfItsLastFrame(t *testing.T) {
 		require.ErrorContains(t, *m.lookUp("unstored"), wire.WriteQuorumReason)
 	}
 }
+
+// A member that starts or catches up decodes only its newest entries.
+func TestRestartedGroupBlocksOnlyTheKeysOfItsUnstoredEntries(t *testing.T) {
+	w, former := startServingGroup(t, 4)
+	w.setTailsDown(true, 0, 1)
+	for _, key := range []string{"in a frame", "in no frame", "newest"} {
+		former.getLeader().appendEntry(key, nil)
+		w.run(time.Second, former)
+	}
+
+	restarted := w.startGroup(former.log)
+	for _, m := range restarted.members {
+		m.catchUp()
+		m.changes.RecordGlobalChange(uint64(len(former.log) - 1))
+	}
+	w.run(3*time.Second, restarted)
+	for _, m := range restarted.members {
+		require.NoError(t, *m.lookUp("first"))
+		for _, key := range []string{"in a frame", "in no frame", "newest"} {
+			require.ErrorContains(t, *m.lookUp(key), wire.WriteQuorumReason)
+		}
+	}
+}
