@@ -65,6 +65,10 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		s.serveConfirmation(writer, request, socket)
 		return
 	}
+	// The drain timeout is running. A proxy or client repeats the request elsewhere, as after a refused connection.
+	if s.servesOnlyNginxWrites.Load() && request.Header[proxy.ConfirmUploadHeader] == nil {
+		panic(http.ErrAbortHandler)
+	}
 	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
 	socket.beginRequest(request)
 	socket.admission.Begin(s.shares, !isRead)

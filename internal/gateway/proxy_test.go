@@ -328,3 +328,24 @@ func TestOverloadedGatewayRedirectsItsRefusalOfAStreamedUpload(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, status)
 	require.Contains(t, body, "SlowDown")
 }
+
+// nginx repeats such a request at another gateway. It could not do so after the cancellation of its response.
+func TestDrainingGatewayBeginsNoReadWhileItAwaitsAConfirmation(t *testing.T) {
+	entered := make(chan struct{})
+	gateway := startServer(t, Config{}, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			close(entered)
+			serveTransfer(writer, request)
+		}
+	})
+	upload := gateway.sendText(t, keptUploadHeader)
+	<-entered
+	go gateway.drain()
+	require.Eventually(t, func() bool {
+		response, _ := io.ReadAll(gateway.sendText(t, "GET / HTTP/1.1\r\nHost: gateway\r\nConnection: close\r\n\r\n"))
+		return len(response) == 0
+	}, waitTimeout, pollInterval)
+	writeText(t, upload, "ab")
+	status, _ := readResponse(t, gateway.sendText(t, readConfirmation(t, upload)))
+	require.Equal(t, http.StatusOK, status)
+}

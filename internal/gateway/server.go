@@ -68,6 +68,8 @@ type server struct {
 	confirmations         proxy.Confirmations
 	// nginxWriteCount counts the writes in progress that nginx confirms.
 	nginxWriteCount atomic.Int64
+	// servesOnlyNginxWrites means that only those writes keep the listeners and the idle connections open.
+	servesOnlyNginxWrites atomic.Bool
 
 	listeners []net.Listener
 	// certificates is nil without HTTPS.
@@ -149,8 +151,8 @@ func (s *server) drainConnections(httpServer *httpserver.Server) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	// After a reload, nginx confirms a write on a new connection.
-	for s.nginxWriteCount.Load() > 0 && ctx.Err() == nil {
-		time.Sleep(scanInterval)
+	for startedAt := time.Now(); s.nginxWriteCount.Load() > 0 && ctx.Err() == nil; time.Sleep(scanInterval) {
+		s.servesOnlyNginxWrites.Store(time.Since(startedAt) >= idleDrainDelay)
 	}
 	s.closeListeners()
 	idleDeadline := time.Now().Add(idleDrainDelay)

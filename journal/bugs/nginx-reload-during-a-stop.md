@@ -8,6 +8,6 @@
 
 **Fix.** A stopping gateway keeps its listeners until its last write from nginx has ended. It refuses selections, so only a write that nginx has assigned to it already can still begin.
 
-**Cost.** The port stays in use, and serves other requests, for up to the 40 s for which the process may run anyway.
+**Cost.** The port stays in use for up to the 40 s for which the process may run anyway.
 
 **Test.** `TestDrainingGatewayListensUntilItsLastConfirmation`.
