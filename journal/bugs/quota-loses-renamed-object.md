@@ -10,6 +10,7 @@
 It does not wait for a key that the store cannot keep, and neither does a held delete that the operator has accepted.
 
 **Cost.** While any key has failed, each delete needs a HEAD. A delete with the content of a failed upload counts as failed until that upload succeeds or its object is deleted. Its copy is private meanwhile.
+[A later fix](rename-at-a-quota-never-converges.md) has two exceptions.
 
 **Rejected.** Treating a quota as an overload, with which one bucket would occupy the workers of all others.
 

@@ -7,7 +7,7 @@
 **Cause.** Deletes pass waiting uploads on purpose, because they may be what frees the space.
 
 **Fix.** `pendingUploads` knows the size and ETag of the changes that precede a delete in the queue. A delete whose copy has the same content waits for that upload, and its copy becomes private meanwhile. From 5 MiB
-on, the size alone decides, because a multipart copy has another ETag. All other deletes still pass.
+on, the size alone decides, because a multipart copy has another ETag. All other deletes still pass, and so does that of [a copy that a policy publishes](rename-at-a-quota-never-converges.md).
 
 **Cost.** While earlier uploads are pending, a delete needs a HEAD, and each of those uploads one more lookup. A destination that is full and gets only renames frees no space by itself.
 

@@ -1,5 +1,7 @@
 package model
 
+import "fmt"
+
 // Footprint is what counts against a quota: the versions other than delete markers, and the unfinished multipart
 // uploads. As a difference, its fields may be negative.
 type Footprint struct {
@@ -33,16 +35,26 @@ func (u *Upload) GetFootprint() Footprint {
 	return Footprint{Bytes: u.CountedBytes, Objects: 1}
 }
 
+// quotaRefusal is parsed by the mirrors of other clusters.
+const quotaRefusal = "the bucket %q has %d %s including old versions and unfinished uploads, " +
+	"and %d more would exceed its quota of %d"
+
+// IsUsageWithinQuota reports whether message is a refusal by CheckQuota for a bucket that is not above its quota.
+func IsUsageWithinQuota(message string) bool {
+	var bucket, unit string
+	var used, growth, quota int64
+	_, err := fmt.Sscanf(message, quotaRefusal, &bucket, &used, &unit, &growth, &quota)
+	return err == nil && used <= quota
+}
+
 // CheckQuota refuses a change by growth to a bucket that has used. What does not grow is never refused, even above the
 // quota.
 func (b *Bucket) CheckQuota(used, growth Footprint) error {
-	const format = "the bucket %q has %d %s including old versions and unfinished uploads, " +
-		"and %d more would exceed its quota of %d"
 	switch quota := b.Quota; {
 	case quota.Bytes > 0 && growth.Bytes > max(0, quota.Bytes-used.Bytes):
-		return Errorf(CodeQuotaExceeded, format, b.Name, used.Bytes, "bytes", growth.Bytes, quota.Bytes)
+		return Errorf(CodeQuotaExceeded, quotaRefusal, b.Name, used.Bytes, "bytes", growth.Bytes, quota.Bytes)
 	case quota.Objects > 0 && growth.Objects > max(0, quota.Objects-used.Objects):
-		return Errorf(CodeQuotaExceeded, format, b.Name, used.Objects, "objects", growth.Objects, quota.Objects)
+		return Errorf(CodeQuotaExceeded, quotaRefusal, b.Name, used.Objects, "objects", growth.Objects, quota.Objects)
 	}
 	return nil
 }

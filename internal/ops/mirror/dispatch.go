@@ -34,6 +34,8 @@ type loadedTask struct {
 	wasInterrupted bool
 	// isOvertaking means that the task stays in the queue; see runOvertaking.
 	isOvertaking bool
+	// holdsUploadLock means that finishRename runs the task.
+	holdsUploadLock bool
 }
 
 // keyTable gives each key one worker at a time. The zero value is empty.

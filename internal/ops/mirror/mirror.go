@@ -79,6 +79,8 @@ type mirror struct {
 	keys           keyTable
 	transfers      transferLimiter
 	pendingUploads pendingUploads
+	// uploadLocks has the results of getUploadLock.
+	uploadLocks sync.Map
 	// overloadedWorkerCount counts the workers whose key has met a full or overloaded destination.
 	overloadedWorkerCount atomic.Int64
 	// inheritedSequence is the sequence number of the last task that an earlier process has added.

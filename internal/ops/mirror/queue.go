@@ -109,6 +109,8 @@ type task struct {
 	MayHideVersion bool `cbor:"1601,keyasint,omitempty"`
 	// ContentDigest, unless zero, is that of the object that a task of laneRetries has yet to copy.
 	ContentDigest uint64 `cbor:"1870,keyasint,omitempty"`
+	// FitsAfterDelete means that the last upload of that object has failed with isRefusalWithinQuota.
+	FitsAfterDelete bool `cbor:"1872,keyasint,omitempty"`
 }
 
 // storedTask is a task that the queue has handed out.

@@ -105,32 +105,52 @@ func (s *keySync) requireNoPendingRename(ctx context.Context, source *indexquery
 		return nil
 	}
 	// This comes last, because a task moves from laneChanges to laneRetries in one write.
-	if isPending, err := s.queue.hasRetryOfOtherKey(content, s.name); isPending || err != nil {
-		return cmp.Or(err, errAwaitsUpload)
+	retry, err := s.queue.findRetryOfOtherKey(content, s.name)
+	if retry == nil || err != nil {
+		return err
 	}
-	return nil
+	return s.beginRename(ctx, retry)
+}
+
+// restrictRenamedCopy makes the copy private if its delete may have to wait long, and returns errAwaitsUpload.
+// It returns nil if the destination's policy publishes the copy, which only the delete can then hide.
+func (s *keySync) restrictRenamedCopy(ctx context.Context) error {
+	if _, counts := s.queue.getState(); s.overloadedWorkerCount.Load() == 0 && counts.TaskCounts[laneRetries] == 0 {
+		return errAwaitsUpload
+	}
+	// The next attempt repeats both steps.
+	if !s.SkipsACLs {
+		_ = s.restrictStaleCopy(ctx)
+	}
+	if isPublished, _ := s.destination.isPublishedByPolicy(ctx, s.getTarget()); isPublished {
+		return nil
+	}
+	return errAwaitsUpload
 }
 
 func encodeContentRowKey(digest uint64, taskRowKey []byte) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{rowRetriedContent}, digest), taskRowKey...)
 }
 
-// hasRetryOfOtherKey reports whether an upload of content has failed, as at a quota, and will be repeated.
-func (q *queue) hasRetryOfOtherKey(content contentID, name objectName) (isPending bool, err error) {
+// findRetryOfOtherKey returns the task of an upload of content that has failed, as at a quota, or nil.
+func (q *queue) findRetryOfOtherKey(content contentID, name objectName) (found *storedTask, err error) {
 	q.mutex.Lock() // A retry that fails again gets another row key.
 	defer q.mutex.Unlock()
 	prefix := encodeContentRowKey(content.computeDigest(), nil)
 	rows, err := q.database.NewIter(
 		&pebble.IterOptions{LowerBound: prefix, UpperBound: append(slices.Clip(prefix), byte(laneCount))})
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	for hasRow := rows.First(); hasRow && !isPending && err == nil; hasRow = rows.Next() {
+	for hasRow := rows.First(); hasRow && found == nil && err == nil; hasRow = rows.Next() {
 		var retry *task
-		err = q.readRow(rows.Key()[len(prefix):], &retry)
-		isPending = retry != nil && retry.Name != name
+		rowKey := rows.Key()[len(prefix):]
+		if err = q.readRow(rowKey, &retry); retry != nil && retry.Name != name {
+			found = &storedTask{task: *retry, lane: laneRetries, rowKey: slices.Clone(rowKey)}
+			_, found.sequence = decodeTaskKey(rowKey)
+		}
 	}
-	return isPending, errors.Join(err, rows.Close())
+	return found, errors.Join(err, rows.Close())
 }
 
 // refreshPendingUploads looks up each task before endSequence once.

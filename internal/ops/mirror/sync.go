@@ -99,8 +99,10 @@ type keySync struct {
 	hasUploadedDuringHold bool
 	// mayContinueScan means that one of the tasks is from laneScan or laneRetries.
 	mayContinueScan bool
-	// isOvertaking is that of the only task.
-	isOvertaking bool
+	// isOvertaking and holdsUploadLock are those of the only task.
+	isOvertaking, holdsUploadLock bool
+	// claimedRetry is set from beginRename until finishRename.
+	claimedRetry *storedTask
 	// changedAfter and countsInLag are the fields of the retry.
 	changedAfter int64
 	countsInLag  bool
@@ -111,7 +113,7 @@ type keySync struct {
 func (m *mirror) runTasks(ctx context.Context, tasks []loadedTask, syncedSequence uint64) error {
 	s := keySync{mirror: m, name: tasks[0].Name, bytes: tasks[0].limits.bytes, ifAbsent: true, continuesDeletion: true}
 	s.overwrittenAfter, s.isOvertaking, s.mayBeEqual = math.MaxInt64, tasks[0].isOvertaking, tasks[0].isOvertaking
-	s.isFirstCopy = true
+	s.isFirstCopy, s.holdsUploadLock = true, tasks[0].holdsUploadLock
 	isNeeded, failureCount := false, 0
 	for _, loaded := range tasks {
 		s.mayHaveLateWrite = s.mayHaveLateWrite || loaded.wasInterrupted || loaded.MayHaveLateWrite
@@ -198,7 +200,7 @@ func (s *keySync) addFollowingTasks(u *update, result outcome, err error, failur
 			ChangedAfter: s.changedAfter, CountsInLag: s.countsInLag, MayHideVersion: s.mayHideVersion,
 		}
 		if !errors.Is(err, errKeyNotStorable) {
-			retry.ContentDigest = s.contentDigest
+			retry.ContentDigest, retry.FitsAfterDelete = s.contentDigest, isRefusalWithinQuota(err)
 		}
 		u.addTask(laneRetries, min(retryDelayStep*time.Duration(retry.FailureCount), maxLaneRetryDelay), retry)
 		if result == outcomeDeletionDelayed && s.delayedAt == 0 { // A refused ACL must not prevent the deletion.
@@ -233,6 +235,9 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 	for attempt := 1; ; attempt++ {
 		before, _ := s.queue.getState()
 		result, err := s.attemptSync(ctx)
+		if s.claimedRetry != nil {
+			err = cmp.Or(s.finishRename(ctx, err == nil), err)
+		}
 		if err == nil && (result == outcomeEqual || result == outcomeDeletionDelayed) {
 			err = s.restrictNoncurrentCopies(ctx)
 		}
@@ -250,6 +255,9 @@ func (s *keySync) runAttempts(ctx context.Context) (outcome, error) {
 		}
 		if !errors.Is(err, errAwaitsUpload) || attempt >= maxAttempts { // Each rename may wait briefly.
 			s.recordFailure(fmt.Errorf("mirror an object of %s: %w", s.name.Bucket, err), "key", s.name.Key)
+		}
+		if isRefusalWithinQuota(err) { // beginRename needs the key without a worker.
+			return result, err
 		}
 		// The held deletes may have to free that space, and they wait for the end of the comparison.
 		if errors.Is(err, errKeyNotStorable) || attempt >= maxAttempts && !isOverload(err) ||
@@ -485,6 +493,13 @@ func (s *keySync) syncObject(ctx context.Context, object *model.Object, stored *
 		}
 		return s.destination.confirmCopy(ctx, s.getTarget(), object.Size)
 	}
+	if !s.holdsUploadLock {
+		lock := s.getUploadLock(s.name.Bucket)
+		if err := lock.Acquire(ctx, 1); err != nil {
+			return 0, err
+		}
+		defer lock.Release(1)
+	}
 	if !mayExist {
 		return outcomeEqual, s.destination.createObject(ctx, s.getTarget(), upload)
 	}
@@ -501,15 +516,14 @@ func (s *keySync) syncDeletion(ctx context.Context, source *indexquery.State, is
 	if isHolding {
 		return s.holdChange("delete")
 	}
-	if err := s.requireNoPendingRename(ctx, source); err != nil {
-		_, counts := s.queue.getState()
-		mayWaitLong := s.overloadedWorkerCount.Load() > 0 || counts.TaskCounts[laneRetries] > 0
-		if errors.Is(err, errAwaitsUpload) && mayWaitLong && !s.SkipsACLs {
-			_ = s.restrictStaleCopy(ctx) // The next attempt repeats it.
-		}
+	err := s.requireNoPendingRename(ctx, source)
+	if errors.Is(err, errAwaitsUpload) {
+		err = s.restrictRenamedCopy(ctx)
+	}
+	if err != nil {
 		return 0, err
 	}
-	err := s.recordWrite(s.destination.deleteObject(ctx, s.getTarget()))
+	err = s.recordWrite(s.destination.deleteObject(ctx, s.getTarget()))
 	if getErrorCode(err) == string(model.CodeNoSuchBucket) || s.isRefusedAndUnlisted(ctx, err) {
 		return outcomeEqual, nil
 	}
