@@ -84,3 +84,6 @@ is now replaced if its partition lacks a copy. Test: `TestRepairLeavesAReceiverT
   of the stalls now count as a slow client's, which gives 28.
 - The first form of "needs no report" still asked for the report and waited once it had come, so it passed.
 - `longer-fork` failed to fork in 3 of 400 seeds. A report that was still in flight told the restarted members of the newer log.
+
+Since a change of a bucket or an access key names its record, the simulation sends no unlisted command that changes a lookup, so a unit test checks that rule.
+The seeds now show the snapshot's bug as a violation of P2, first at seed 45, and no longer as a low probe.

@@ -90,13 +90,13 @@ var bugs = []bug{
 	{"entries before the start change no key", "meta/consensus/replica/storage.go",
 		"err := s.recordStoredLog(); err != nil", "err := error(nil); err != nil", checkSchedule("restarted-voters")},
 	{"snapshot changes no key", replicaPath, "changes.RecordGlobalChange(task.Install.Applied.Index)", "_ = changes",
-		checkSeeds("the probe of")},
-	{"bucket settings change no key", effectPath, "case c.CreateUpload != nil,", "case c.UpdateBucket != nil, c.CreateUpload != nil,",
+		checkSeeds("P2: ")},
+	{"bucket settings change no key", effectPath, "Record{Bucket: c.UpdateBucket.Bucket}.getEffect()", "Effect{}",
 		checkSeeds(staleRound)},
-	{"revocation changes no key", effectPath, "case c.CreateUpload != nil,", "case c.RevokeAccessKey != nil, c.CreateUpload != nil,",
+	{"revocation changes no key", effectPath, "Record{Name: *c.RevokeAccessKey}.getEffect()", "Effect{}",
 		checkSeeds(staleRound)},
-	{"unlisted command changes no key", effectPath,
-		"return Effect{IsGlobal: true}\n}\n\n//", "return Effect{}\n}\n\n//", checkSeeds(staleRound)},
+	{"unlisted command changes no key", effectPath, "return Effect{IsGlobal: true}\n}\n\n//", "return Effect{}\n}\n\n//",
+		checkUnitTest("cluster/indexcmd", "TestUnlistedCommandChangesEveryKey")},
 	{"lifecycle expiry changes no key", effectPath, "m.ExpireVersion.Target.getEffect()", "Effect{}", checkSeeds(staleRound)},
 
 	// When a member may send probes.
