@@ -13,6 +13,7 @@ so a scan also corrects what an earlier release has left.
 
 **Cost.** From a source without versioning to a destination with it, each upload needs a listing, and an overwrite up to three requests for ACLs. Other pairs of buckets pay nothing for an upload.
 Each expiry needs a listing and a read for each noncurrent copy.
+If the access key may list versions but not use their ACLs, an overwrite now counts as failed, as a delete did already, and the error names the two rights. Ignoring that refusal would leave a destroyed photo public without a report.
 
 **Tests.** `TestOverwriteLeavesNoPublicCopy` in `test/mirror`, and `TestNoncurrentCopyIsRestrictedAlthoughTheMirrorLags`.
 

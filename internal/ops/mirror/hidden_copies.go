@@ -136,7 +136,8 @@ func (d *destination) listUploadIDs(ctx context.Context, target location) (uploa
 		return nil, err
 	}
 	for _, upload := range page.Uploads {
-		if isListedKey(upload.Key, page.EncodingType, target) {
+		// SeaweedFS states an encoding that it does not apply. No encoding of a longer key equals the prefix.
+		if isListedKey(upload.Key, page.EncodingType, target) || aws.ToString(upload.Key) == target.key {
 			uploadIDs = append(uploadIDs, upload.UploadId)
 		}
 	}

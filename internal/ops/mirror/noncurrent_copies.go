@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"net/http"
 
@@ -155,6 +156,10 @@ func (d *destination) restrictVersion(ctx context.Context, target location, vers
 	// The version has expired meanwhile. MinIO has no ACLs, ignores the version ID, and answers for the delete marker.
 	if code := getErrorCode(err); code == string(model.CodeNoSuchVersion) || code == string(model.CodeNoSuchKey) {
 		return wasPublic, nil
+	}
+	if getStatus(err) == http.StatusForbidden {
+		err = fmt.Errorf("make a noncurrent copy private, which needs s3:GetObjectVersionAcl and "+
+			"s3:PutObjectVersionAcl: %w", err)
 	}
 	return wasPublic, err
 }

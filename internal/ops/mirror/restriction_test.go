@@ -230,3 +230,17 @@ func TestChangesOutsideTheLogLeaveNoPublicNoncurrentCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedACLOfAVersionIsReportedWithItsRights(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, m, stop := startMockMirror(t, 0)
+		defer stop()
+		s.changeAndWait("photo", "content")
+		s.serveNoncurrentCopy(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(http.StatusForbidden)
+		})
+		s.changeAndWait("photo", "")
+		require.Contains(t, m.lastFailure.Load().message, "s3:GetObjectVersionAcl")
+	})
+}
