@@ -51,7 +51,7 @@
 //     directory. `tail.synced` stays when the tail moves there. If it is lost or corrupt: the node continues under a
 //     new tail ID.
 //   - `tail.stopped`: From format 6 on, a directory with a copy of the log directory's tail. It exists from a clean
-//     stop until the next start, which uses it only if that tail is gone.
+//     stop until the next start, which uses it only if that tail is gone or outranked.
 //   - `log-directory`: JSON: the disk ID, the ID and path of the last `--log-dir`, and the paths of earlier ones that
 //     were lost. If it is lost or corrupt: the tail is not moved from there.
 //   - `log-anchor`: Only with `--log-dir`. CBOR: a checksum, and the header of an empty frame at the end of the

@@ -288,3 +288,23 @@ func TestTailOnTheSSDOutranksTheCopyOfAnEarlierStop(t *testing.T) {
 		require.EqualValues(t, 2, h.tail.file.Load().GetStatus().PromisedEpoch)
 	})
 }
+
+// Each start finds the other of two log directories: the SSD, or the mount point that it hides.
+func TestTailSurvivesStartsWithAnUnmountedSSD(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := startSSDHost(t)
+		id := h.tail.file.Load().GetStatus().ID
+		require.NoError(t, h.files.MkdirAll("/hidden", 0o700))
+		for epoch := recoverylog.Epoch(1); epoch <= 4; epoch++ {
+			h.stopCleanly()
+			require.NoError(t, errors.Join(h.files.Rename("/ssd", "/former"), h.files.Rename("/hidden", "/ssd"),
+				h.files.Rename("/former", "/hidden")))
+			h.restart()
+			file := h.tail.file.Load()
+			require.True(t, file.isInLogDirectory)
+			require.Equal(t, id, file.GetStatus().ID)
+			require.Equal(t, epoch, file.GetStatus().PromisedEpoch)
+			require.NoError(t, h.seal(epoch+1))
+		}
+	})
+}

@@ -3,10 +3,10 @@ package datanode
 import (
 	"cmp"
 	"errors"
-	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"photostore/internal/base/hungfs"
 	"photostore/internal/cluster/model"
 	"photostore/internal/data/logtail"
 )
@@ -29,19 +29,18 @@ func (s *tailServer) saveStoppedCopy(format model.Format) {
 }
 
 // resolveStoppedCopy precedes the opening of the tail file in logDirectory, which may be empty. It uses the copy only
-// if that file is certainly absent, because the data disk may have been rolled back to an earlier stop.
+// if that file is certainly absent or outranked, because the data disk may have been rolled back to an earlier stop.
 func (s *tailServer) resolveStoppedCopy(logDirectory string) error {
 	data := s.getDataDirectory()
 	if s.hadStoppedCopy = data.HasStoppedCopy(); s.node.logDirectory.Failure != nil {
 		return nil // The SSD's file gets no record before the next start, so the copy stays current.
 	}
 	if s.hadStoppedCopy {
-		err := runBounded(s.node.logFS, func(view vfs.FS) error {
-			_, err := view.Stat(view.PathJoin(cmp.Or(logDirectory, data.Path), logtail.FileName))
-			return err
-		})
-		if errors.Is(err, fs.ErrNotExist) {
-			s.node.logger.Warn("--log-dir has lost the tail file; continuing with the copy from the last stop")
+		isNeeded, err := hungfs.Run(s.node.logFS, func(view vfs.FS) (bool, error) {
+			return logtail.DataDirectory{FS: view, Path: data.Path}.NeedsStoppedCopy(cmp.Or(logDirectory, data.Path))
+		}, nil)
+		if err == nil && isNeeded {
+			s.node.logger.Warn("--log-dir lacks the current tail file; continuing with the copy from the last stop")
 			if err := data.AdoptStoppedCopy(); err != nil {
 				return errors.Join(err, data.RemoveStoppedCopy())
 			}

@@ -40,6 +40,21 @@ func (d DataDirectory) HasStoppedCopy() bool {
 	return err == nil && sequence != 0
 }
 
+// NeedsStoppedCopy reports whether logDirectory has no file, or one that the data directory's marker outranks. That is
+// the file of an SSD which returns after a start without it.
+func (d DataDirectory) NeedsStoppedCopy(logDirectory string) (bool, error) {
+	if d.lacksFile(logDirectory) {
+		return true, nil
+	}
+	minSequence, dataErr := d.ReadMinSequence()
+	syncedSequence, err := readMarker(d.getOptions(logDirectory))
+	if err = errors.Join(dataErr, err); err != nil || syncedSequence >= minSequence {
+		return false, err
+	}
+	loaded, err := readContent(d.getOptions(logDirectory)) // The marker may be missing or outdated.
+	return err == nil && loaded.state.Sequence < minSequence, err
+}
+
 // AdoptStoppedCopy makes the copy the data directory's file, unless that has one. It then outranks the file on the
 // former SSD, as after an evacuation.
 func (d DataDirectory) AdoptStoppedCopy() error { return d.Move(d.getStoppedCopyPath(), d.Path) }
