@@ -238,8 +238,7 @@ func drainDuringUpload(t *testing.T, options ...func(*server)) (_ *testServer, c
 	client = gateway.sendText(t, keptUploadHeader)
 	<-entered
 	go gateway.drain()
-	require.Eventually(t, gateway.isDraining.Load, waitTimeout, pollInterval)
-	time.Sleep(gateway.config.DrainDelay + idleDrainDelay + 2*scanInterval)
+	require.Eventually(t, gateway.servesOnlyNginxWrites.Load, waitTimeout, pollInterval)
 	return gateway, client, readErrors
 }
 
@@ -269,6 +268,9 @@ func TestDrainingGatewayListensUntilItsLastConfirmation(t *testing.T) {
 			startedAt := time.Now()
 			gateway.drain()
 			require.Less(t, time.Since(startedAt), drainTimeout)
+			for _, listener := range gateway.listeners {
+				require.ErrorIs(t, listener.Close(), net.ErrClosed)
+			}
 		})
 	}
 }
@@ -330,22 +332,19 @@ func TestOverloadedGatewayRedirectsItsRefusalOfAStreamedUpload(t *testing.T) {
 }
 
 // nginx repeats such a request at another gateway. It could not do so after the cancellation of its response.
-func TestDrainingGatewayBeginsNoReadWhileItAwaitsAConfirmation(t *testing.T) {
-	entered := make(chan struct{})
-	gateway := startServer(t, Config{}, func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodPut {
-			close(entered)
-			serveTransfer(writer, request)
-		}
+func TestDrainingGatewayAdmitsNoReadOrUploadWhileItAwaitsAConfirmation(t *testing.T) {
+	gateway, upload, readErrors := drainDuringUpload(t, func(s *server) {
+		s.health.isVirtualHost = func(string) bool { return false }
 	})
-	upload := gateway.sendText(t, keptUploadHeader)
-	<-entered
-	go gateway.drain()
-	require.Eventually(t, func() bool {
-		response, _ := io.ReadAll(gateway.sendText(t, "GET / HTTP/1.1\r\nHost: gateway\r\nConnection: close\r\n\r\n"))
-		return len(response) == 0
-	}, waitTimeout, pollInterval)
+	for _, request := range []string{formatRequest("GET", "/", 0), formatRequest("PUT", "/", 0)} {
+		response, _ := io.ReadAll(gateway.sendText(t, request))
+		require.Empty(t, string(response), request)
+	}
+	status, _ := readResponse(t,
+		gateway.sendText(t, "GET /-/ready HTTP/1.1\r\nHost: gateway\r\n"+proxy.SelectionHeader+": 1\r\n\r\n"))
+	require.Equal(t, http.StatusServiceUnavailable, status, "nginx must assign no new upload to the gateway")
+	require.EqualValues(t, 1, gateway.nginxWriteCount.Load())
 	writeText(t, upload, "ab")
-	status, _ := readResponse(t, gateway.sendText(t, readConfirmation(t, upload)))
-	require.Equal(t, http.StatusOK, status)
+	require.Equal(t, http.StatusOK, confirmTwice(t, upload, readRedirect(t, upload)))
+	require.NoError(t, <-readErrors)
 }

@@ -18,3 +18,7 @@ The move into an upload takes about ten requests and a copy inside the store. Th
 
 **Rejected.** Moving the copy to another key, which a policy for the whole bucket publishes too. Editing the operator's policy. Deleting at once, which gives up the delay.
 Enabling versioning, which cannot be undone and would keep every deleted photo for ever.
+
+**Still open.** A store that refuses multipart uploads leaves the copy public, and the key counts as failed (`TestKnownBugDelayedCopyStaysPublicAtAStoreWithoutUploads`). A store that expires uploads sooner than the delay
+loses the hidden copy early, without a report (`TestKnownBugHiddenCopyExpiresBeforeItsDelay`). A further part would renew the upload at a photostore, but not under a lifecycle rule, which counts from its creation. That was not built.
+The move stays, because without it every such copy is public for the whole delay.

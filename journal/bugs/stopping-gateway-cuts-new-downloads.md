@@ -12,4 +12,4 @@
 
 **Rejected.** Closing only on `X-Photostore-Require-Ready`, which an earlier configuration of nginx does not send.
 
-**Test.** `TestDrainingGatewayBeginsNoReadWhileItAwaitsAConfirmation`.
+**Test.** `TestDrainingGatewayAdmitsNoReadOrUploadWhileItAwaitsAConfirmation`.
