@@ -45,7 +45,7 @@ func TestKnownBugScenarios(t *testing.T) {
 			if !scenario.runsAlone {
 				t.Parallel()
 			}
-			knownbug.ExpectFailure(t, runScenario(t, scenario.name))
+			knownbug.ExpectFailure(t, runScenario(t, getScriptPath(scenario.name)))
 		})
 	}
 }
@@ -63,7 +63,7 @@ func TestEveryScriptIsAScenario(t *testing.T) {
 func getScriptPath(name string) string { return filepath.Join("scenarios", name+".py") }
 
 // runScenario returns the violation that the script reports, or nil. It fails the test if the script reaches no result.
-func runScenario(t *testing.T, name string) error {
+func runScenario(t *testing.T, path string) error {
 	harness.ReserveProcessors(t)
 	python, err := exec.LookPath("python3")
 	require.NoError(t, err)
@@ -73,7 +73,7 @@ func runScenario(t *testing.T, name string) error {
 		"PYTHONPATH=support",
 		"PYTHONDONTWRITEBYTECODE=1",
 		"NODE_PATH=" + filepath.Join(python, "../../lib/node_modules"), // .ci/install-clients puts both in one tree.
-	}, python, getScriptPath(name))
+	}, python, path)
 	// After SIGTERM, the script stops its nodes and removes its mounts.
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.SysProcAttr.Pdeathsig = syscall.SIGTERM

@@ -68,3 +68,10 @@ func (x interceptedIndex) CommitAll(
 	}
 	return x.testIndex.CommitAll(ctx, commands)
 }
+
+func TestUndoRefusesAnIndexThatCannotRecordConcurrentChanges(t *testing.T) {
+	t.Parallel()
+	x := newTestIndex(t, model.Format5, model.VersioningEnabled)
+	_, err := Run(t.Context(), x, Options{Bucket: "photos", Time: x.now})
+	require.ErrorContains(t, err, "the cluster has format 5, expected 6; finish the upgrade")
+}
