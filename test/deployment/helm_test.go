@@ -8,12 +8,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/rpc"
+	"photostore/internal/cluster/statusapi"
 	"photostore/test/harness"
 )
 
@@ -159,6 +161,21 @@ func TestHelmChartIsValidAndItsPodsFormACluster(t *testing.T) {
 	})
 	require.Contains(t, harness.RequireSuccess(t,
 		harness.NewCommand(t, environment, harness.GetBinary(t), "bucket", "list", "--json")), `"objects": 20`)
+
+	// check-stop finds the member on a data node's machine only if both state the machine, and not their pods.
+	var status statusapi.Status
+	harness.WaitUntil(t, func() error {
+		output, _ := harness.NewCommand(t, environment, harness.GetBinary(t), "status", "--json").Output()
+		err := json.Unmarshal(output, &status)
+		lacksHost := func(member statusapi.MetaNodeStatus) bool { return member.Host == "" }
+		if err == nil && (len(status.MetaNodes) != 3 || slices.ContainsFunc(status.MetaNodes, lacksHost)) {
+			return fmt.Errorf("expected 3 members with hosts, got %+v", status.MetaNodes)
+		}
+		return err
+	})
+	for _, member := range status.MetaNodes {
+		require.Equal(t, "host-of-"+member.Name, member.Host)
+	}
 }
 
 func TestHelmChartRefusesValuesThatLeaveNodesWithoutPods(t *testing.T) {

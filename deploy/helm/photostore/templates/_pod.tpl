@@ -72,6 +72,7 @@ spec:
         - --zone={{ . }}
         {{- end }}
         {{- if ne .role "gateway" }}
+        - --host=$(NODE_NAME)
         - --dir=/data/node
         - --listen=[$(POD_IP)]:7000
         - --advertise=$(POD_NAME).{{ include "photostore.domain" . }}:7000
@@ -82,9 +83,6 @@ spec:
         - --tls-key=/etc/photostore/tls/tls.key
         {{- else }}
         - --listen=[$(POD_IP)]:9000
-        {{- end }}
-        {{- if eq .role "data" }}
-        - --host=$(NODE_NAME)
         {{- end }}
         {{- range $values.flags }}
         - {{ quote . }}
