@@ -76,6 +76,8 @@ type Client struct {
 
 	// lastReadError is the failure of the last read that a member ended, or nil if that succeeded.
 	lastReadError atomic.Pointer[error]
+	// lastRejection is set from a failure of checkFirstState until a read succeeds, or the same member fails one.
+	lastRejection atomic.Pointer[readOutcome]
 	// acceptsPending is set by AcceptPendingCommits, and hasPendingCommit by a response.
 	acceptsPending, hasPendingCommit atomic.Bool
 	// lastCommitError is that of the last attempt to commit a batch, or nil if it succeeded.

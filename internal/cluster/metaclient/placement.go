@@ -27,7 +27,7 @@ func (c *Client) RefreshMap(ctx context.Context) (*ring.Map, error) {
 	refreshed, _, err := c.mapRefreshes.submit(waitCtx, struct{}{})
 	if err != nil {
 		if waitCtx.Err() != nil {
-			return nil, newReadTimeoutError(*cmp.Or(c.lastReadError.Load(), new(context.Cause(waitCtx))))
+			return nil, newReadTimeoutError(cmp.Or(c.getLastReadError(), context.Cause(waitCtx)))
 		}
 		return nil, err
 	}

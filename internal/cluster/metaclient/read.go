@@ -87,9 +87,23 @@ func (c *Client) read(
 		if !plan.hasAnswer && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			c.router.isGroupSilent.Store(true)
 		}
-		return nil, newReadTimeoutError(cmp.Or(plan.lastErr, context.Cause(ctx)))
+		return nil, newReadTimeoutError(cmp.Or(c.getRejection(), plan.lastErr, context.Cause(ctx)))
 	}
 	return winner.response, winner.err
+}
+
+// getRejection returns why the client rejects the group that answers, or nil. That explains a failed read better than
+// the error of another entry of Config.Addresses, which may be a former member.
+func (c *Client) getRejection() error {
+	if rejection := c.lastRejection.Load(); rejection != nil {
+		return rejection.err
+	}
+	return nil
+}
+
+// getLastReadError returns the cause for a caller whose context ends before its batch does, or nil.
+func (c *Client) getLastReadError() error {
+	return cmp.Or(c.getRejection(), *cmp.Or(c.lastReadError.Load(), new(error)))
 }
 
 func newReadTimeoutError(cause error) error {
@@ -138,6 +152,7 @@ func (c *Client) startMemberRead(
 		switch {
 		case err == nil:
 			c.lastReadError.Store(nil)
+			c.lastRejection.Store(nil)
 			c.router.recordLatency(address, latency)
 			c.ObserveState(response.State)
 		case ctx.Err() == nil:
@@ -156,8 +171,17 @@ func (c *Client) startMemberRead(
 				err = c.CheckLinearizableState(known, &response.State)
 			}
 			if err == nil && known.Cluster == 0 {
-				go func() { finishRead(response, latency, c.checkFirstState(&response.State)) }()
+				go func() {
+					err := c.checkFirstState(&response.State)
+					if err != nil {
+						c.lastRejection.Store(&readOutcome{address: address, err: err})
+					}
+					finishRead(response, latency, err)
+				}()
 				return
+			}
+			if last := c.lastRejection.Load(); last != nil && last.address == address && ctx.Err() == nil {
+				c.lastRejection.CompareAndSwap(last, nil)
 			}
 			finishRead(response, latency, err)
 		})

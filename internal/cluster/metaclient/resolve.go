@@ -223,8 +223,8 @@ func (c *Client) lookUpWithReadIndex(
 	response, index, err := c.lookups.submit(ctx, query)
 	if err != nil {
 		// A caller that gives up before its batch does would not learn why the members refuse it.
-		if lastErr := c.lastReadError.Load(); lastErr != nil && ctx.Err() != nil {
-			err = model.Errorf(model.CodeUnavailable, "%w; the last read failed: %v", err, *lastErr)
+		if lastErr := c.getLastReadError(); lastErr != nil && ctx.Err() != nil {
+			err = model.Errorf(model.CodeUnavailable, "%w; the last read failed: %v", err, lastErr)
 		}
 		return nil, nil, err
 	}

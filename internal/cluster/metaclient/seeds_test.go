@@ -140,6 +140,39 @@ func TestOnlyTheConfiguredIDAdmitsAGroupWhileMostSeedsAreSilent(t *testing.T) {
 	require.EqualValues(t, 2, state.Cluster)
 }
 
+// The entry of a member from before a restore on new addresses fails sooner and more often than the one that answers.
+func TestFailureOfAFormerMemberDoesNotHideWhyAGroupIsRejected(t *testing.T) {
+	t.Parallel()
+	credentials := rpctest.NewCredentials(t)
+	var hasAnswered atomic.Bool
+	_, address := rpctest.StartServer(t, credentials, func(server *rpc.Server) {
+		wire.MethodRead.Handle(server, func(ctx context.Context, _ *wire.ReadRequest) (*wire.ReadResponse, error) {
+			if hasAnswered.Swap(true) {
+				<-ctx.Done() // The former member's failure is then the last one.
+				return nil, ctx.Err()
+			}
+			return &wire.ReadResponse{State: indexquery.State{Cluster: 1, Witness: model.Witness{Group: 1}}}, nil
+		})
+		wire.MethodRaftProbe.Handle(server, func(context.Context, *wire.MemberReport) (*wire.MemberReport, error) {
+			return &wire.MemberReport{Group: 1, ID: 1}, nil
+		})
+	})
+	client := New(Config{Addresses: []string{rpctest.ReserveAddress(t), address}, Credentials: credentials})
+	defer client.Close()
+	outcomes := make(chan readOutcome)
+	client.startMemberRead(t.Context(), address, nil, func(outcome readOutcome) { go func() { outcomes <- outcome }() })
+	require.ErrorContains(t, (<-outcomes).err, "PHOTOSTORE_CLUSTER_ID")
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*maxHedgeDelay)
+	defer cancel()
+	_, _, err := client.QueryAll(ctx, nil)
+	require.ErrorContains(t, err, "PHOTOSTORE_CLUSTER_ID")
+	_, err = client.RefreshMap(ctx)
+	require.ErrorContains(t, err, "PHOTOSTORE_CLUSTER_ID")
+	_, err = client.RefreshState(ctx)
+	require.ErrorContains(t, err, "PHOTOSTORE_CLUSTER_ID")
+}
+
 // The members of the replaced group are not fenced, as if they could not reach the restored one.
 func TestGroupIsRefusedIfItsMemberHasANewerLineage(t *testing.T) {
 	t.Parallel()
