@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/controller"
@@ -87,10 +88,14 @@ func explainMajorityLoss(
 		return "", false, err
 	}
 	reports := probeMembers(ctx, client.GetTransport(), client.GetState().Members)
+	oldestFormat := model.NewestFormat
 	for index, member := range status.MetaNodes {
 		report := reports[member.Address]
 		status.MetaNodes[index].IsUp = member.IsUp && report != nil && report.CanVote()
+		if report != nil {
+			oldestFormat = min(oldestFormat, report.Format)
+		}
 	}
-	reason, isPermanent = controller.ExplainMajorityLoss(status, domains)
+	reason, isPermanent = controller.ExplainMajorityLoss(status, domains, oldestFormat)
 	return reason, isPermanent, nil
 }

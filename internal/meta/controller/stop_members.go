@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 )
@@ -16,8 +17,10 @@ type Domain struct {
 
 // ExplainMajorityLoss returns why the metadata nodes outside domains have no majority, or "". As for
 // statusapi.DomainLoss, a member that lacks a label may be in any domain. isPermanent means that they would have none
-// if every member were healthy either.
-func ExplainMajorityLoss(status *statusapi.Status, domains []Domain) (reason string, isPermanent bool) {
+// if every member were healthy either. oldestFormat is the lowest wire.MemberReport.Format of the members.
+func ExplainMajorityLoss(
+	status *statusapi.Status, domains []Domain, oldestFormat model.Format,
+) (reason string, isPermanent bool) {
 	voters, liveVoters := listVoters(status)
 	var stoppedNames, unlabelledNames, faultyNames []string
 	for _, voter := range voters {
@@ -43,8 +46,12 @@ func ExplainMajorityLoss(status *statusapi.Status, domains []Domain) (reason str
 		reason += "; counted because their host, rack or zone is unknown: " + formatNames(unlabelledNames)
 	}
 	// A new leader has yet to learn the labels, and a learner is about to vote.
-	areLabelsKnown := !slices.ContainsFunc(liveVoters,
+	areLabelsFinal := !slices.ContainsFunc(liveVoters,
 		func(voter statusapi.MetaNodeStatus) bool { return voter.Host == "" })
+	if !areLabelsFinal && oldestFormat < model.Format5 {
+		areLabelsFinal = true
+		reason += "; release 0.4.0 reports no host of a member, so upgrade the metadata nodes first"
+	}
 	memberCount := len(status.MetaNodes)
-	return reason, areLabelsKnown && len(stoppedNames) > countSpareVoters(memberCount, memberCount)
+	return reason, areLabelsFinal && len(stoppedNames) > countSpareVoters(memberCount, memberCount)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 )
@@ -47,8 +48,19 @@ func TestStopOfADomainMustLeaveAMajorityOfTheMembers(t *testing.T) {
 			})
 		}
 		testCase.change(status.MetaNodes)
-		reason, isPermanent := ExplainMajorityLoss(status, []Domain{{Level: testCase.level, Labels: firstHost}})
+		reason, isPermanent := ExplainMajorityLoss(status,
+			[]Domain{{Level: testCase.level, Labels: firstHost}}, model.NewestFormat)
 		require.Regexp(t, testCase.expectedReason, reason, name)
 		require.Equal(t, testCase.isPermanent, isPermanent, name)
 	}
+}
+
+func TestRefusalIsPermanentIfTheMembersCannotReportTheirHosts(t *testing.T) {
+	status := &statusapi.Status{MetaNodes: []statusapi.MetaNodeStatus{{Name: "meta-1", Role: "leader", IsUp: true}}}
+	domains := []Domain{{Level: ring.LevelHost, Labels: ring.Labels{Host: "host-1"}}}
+	reason, isPermanent := ExplainMajorityLoss(status, domains, model.Format4)
+	require.Contains(t, reason, "upgrade the metadata nodes first")
+	require.True(t, isPermanent)
+	_, isPermanent = ExplainMajorityLoss(status, domains, model.Format5)
+	require.False(t, isPermanent)
 }
