@@ -89,8 +89,6 @@ func writeSalvageReport(output io.Writer, report *salvage.Report) {
 	if len(report.Buckets) > 0 {
 		fmt.Fprintf(output, "Destination buckets: %s.\n", strings.Join(report.Buckets, ", "))
 	}
-	fmt.Fprintln(output, "A CopyObject after the backup may have left no record on the disks. Its bytes are then only "+
-		"under its source's key, even if that was deleted. Repeat such copies before you delete anything.")
 }
 
 // checkSalvageReport fails if collection could delete an upload that the operator has not given up.

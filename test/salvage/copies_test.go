@@ -1,31 +1,59 @@
 package salvage
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"photostore/test/knownbug"
+	"photostore/internal/cluster/model"
+	"photostore/test/harness"
 )
 
-// A copy that shares the blobs of its source leaves no descriptor on the data disks.
-func TestKnownBugCopyAfterTheBackupIsNotSalvaged(t *testing.T) {
+func (c *testCluster) copyObject(sourceKey, key string) {
+	_, err := c.photos.Client.CopyObject(c.t.Context(), &s3.CopyObjectInput{
+		Bucket: &c.photos.Name, Key: &key, CopySource: new(c.photos.Name + "/" + sourceKey),
+		MetadataDirective: types.MetadataDirectiveReplace, Metadata: map[string]string{"title": key},
+	})
+	require.NoError(c.t, err)
+}
+
+func TestSharedCopiesAfterTheBackupAreSalvaged(t *testing.T) {
 	c := startCluster(t, 3)
+	oldContent := c.photos.PutRandomObject("old", 300_000)
+	c.copyObject("old", "indexed-copy")
 	backup := c.takeBackup()
-	content := c.photos.PutRandomObject("incoming", 300_000)
-	_, err := c.photos.Client.CopyObject(t.Context(),
-		&s3.CopyObjectInput{Bucket: &c.photos.Name, Key: new("album"), CopySource: new(c.photos.Name + "/incoming")})
-	require.NoError(t, err)
+	newContent := c.photos.PutRandomObject("new", model.MaxContentSize+1)
+	c.copyObject("new", "copy-of-new")
+	c.copyObject("indexed-copy", "copy-of-old")
+	c.copyObject("copy-of-old", "moved")
+	require.NoError(t, c.photos.DeleteObject(t.Context(), "new"))
 	c.restoreBackup(backup)
-	require.Contains(t, c.Run("finish-restore"), "Repeat such copies")
+	require.Zero(t, c.runSalvage(0).UnsalvagedCount)
+	require.Zero(t, c.runSalvage(0).WrittenCount, "a second run exports nothing")
+	c.Run("finish-restore")
 
 	salvaged := c.openBucket("salvaged-photos")
-	salvaged.RequireObject("incoming", content)
-	if !slices.Contains(listVersionKeys(t, salvaged), "album") {
-		err = errors.New("no bucket has the key of the copy")
-	}
-	knownbug.ExpectFailure(t, err)
+	keys := slices.DeleteFunc(listVersionKeys(t, salvaged), func(key string) bool { return key == "new" })
+	require.Equal(t, []string{"copy-of-new", "copy-of-old", "moved"}, keys)
+	salvaged.RequireObjects(map[string][]byte{"copy-of-new": newContent, "copy-of-old": oldContent, "moved": oldContent})
+	head, err := salvaged.Client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &salvaged.Name, Key: new("moved")})
+	require.NoError(t, err)
+	require.Equal(t, "moved", head.Metadata["title"])
+}
+
+func TestRestoreKeepsACopyWhoseRecordWasCollected(t *testing.T) {
+	c := startCluster(t, 3)
+	content := c.photos.PutRandomObject("source", 1000)
+	c.copyObject("source", "copy")
+	backup := c.takeBackup()
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(6) })
+	require.NoError(t, c.photos.DeleteObject(t.Context(), "copy"))
+	harness.WaitUntil(t, func() error { return c.checkCopyCount(3) })
+	c.runDrill(backup)
+	c.WaitUntilSettled()
+	c.photos.RequireObjects(map[string][]byte{"source": content, "copy": content})
+	c.Run("fsck")
 }

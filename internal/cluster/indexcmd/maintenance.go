@@ -52,6 +52,8 @@ type PurgeLostBlobs struct {
 	_   struct{} `cbor:",toarray"`
 	Row uint64
 	IDs []model.BlobID
+	// CopyRows, unless empty, replaces Row. It has the key of the linked copy whose CopyRecord each of IDs is.
+	CopyRows [][]byte
 }
 
 // WholeLifecycleProgress is the share of a finished shard.

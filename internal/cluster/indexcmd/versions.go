@@ -48,6 +48,17 @@ type SharedSource struct {
 	Key ObjectKey `cbor:"1,keyasint"`
 	// Version is never model.LatestVersion or model.NullVersion.
 	Version model.VersionID `cbor:"2,keyasint"`
+	// Record may be nil.
+	Record *CopyRecord `cbor:"2470,keyasint,omitempty"`
+}
+
+// CopyRecord is a new blob with the label of a shared copy, whose content lists the shared blobs. Only salvage reads it.
+type CopyRecord struct {
+	Blob      model.BlobRef  `cbor:"1,keyasint"`
+	Seal      model.Seal     `cbor:"2,keyasint"`
+	Placement PlacementProof `cbor:"3,keyasint"`
+	// FirstSharedBlob begins the list. The source must still have it.
+	FirstSharedBlob model.BlobID `cbor:"4,keyasint"`
 }
 
 // ErrSourceNotShareable is a stored result, which a gateway recognizes by its message. It then copies the bytes.

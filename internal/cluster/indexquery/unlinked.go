@@ -10,6 +10,8 @@ type UnlinkedBlobsQuery struct {
 	Cursor []byte `cbor:"1,keyasint,omitempty"`
 	// PendingOnly skips the staged blobs and those of parts, unless the member has release 0.5.0 or an earlier one.
 	PendingOnly bool `cbor:"1211,keyasint,omitempty"`
+	// CopyRecordsOnly walks the records of the shared copies instead, which no other walk has. It needs model.Format6.
+	CopyRecordsOnly bool `cbor:"2470,keyasint,omitempty"`
 }
 
 // UnlinkedBlobPage answers an UnlinkedBlobsQuery. Next is empty on the last page.
@@ -21,4 +23,6 @@ type UnlinkedBlobPage struct {
 	Uploads []model.UploadID `cbor:"55,keyasint,omitempty"`
 	// PendingRows answers PendingOnly. It has the row of each blob in the queue of pending deletions.
 	PendingRows []uint64 `cbor:"1212,keyasint,omitempty"`
+	// CopyRows answers CopyRecordsOnly. It has the key of the row that names each blob.
+	CopyRows [][]byte `cbor:"2470,keyasint,omitempty"`
 }

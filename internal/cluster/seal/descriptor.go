@@ -42,6 +42,9 @@ type Descriptor struct {
 	ResealedVersion model.VersionID `cbor:"57,keyasint,omitempty"`
 	FirstWrittenAt  int64           `cbor:"58,keyasint,omitempty"`
 	ReplacedBlob    model.BlobID    `cbor:"740,keyasint,omitzero"`
+	// IsCopyRecord marks the only blob of a copy that shares the blobs of its source, from format 6 on. Its content is
+	// a model.Object with the Size, Blobs and Seals of the copy.
+	IsCopyRecord bool `cbor:"2470,keyasint,omitempty"`
 }
 
 // SealDescriptor returns the bytes to store with the blob, under the given bucket name and key.

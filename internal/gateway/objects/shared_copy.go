@@ -6,25 +6,50 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/seal"
+	"photostore/internal/gateway/dataclient"
 )
 
 // ShareBlobs is Put for a version with the blobs, the entity tag and the checksum of source, and ignores
-// request.Payload. It contacts no data node. It needs model.Format6, and may fail with indexcmd.ErrSourceNotShareable.
+// request.Payload. It writes only an indexcmd.CopyRecord, without which the data disks would not know the copy's key.
+// It needs model.Format6, and may fail with indexcmd.ErrSourceNotShareable.
 func (s *Store) ShareBlobs(
 	ctx context.Context, request PutRequest, sourceBucket model.BucketID, source *model.Object,
 ) (*model.Object, error) {
-	command := request.buildCommand(model.Object{
+	summary := model.Object{
 		Size: source.Size, MD5: source.MD5, PartCount: source.PartCount, Checksum: source.Checksum,
 		Attributes: request.Attributes,
-	})
-	command.PutObject.SharedSource = &indexcmd.SharedSource{
-		Key: indexcmd.ObjectKey{Bucket: sourceBucket, Key: source.Key}, Version: source.Version,
 	}
-	result, err := s.index.CommitFor(ctx, request.Requester, command)
+	record := transfer{store: s, requester: request.Requester, sealer: sealer{common: seal.Descriptor{IsCopyRecord: true}}}
+	content, err := (&model.Object{Size: source.Size, Blobs: source.Blobs, Seals: source.Seals}).MarshalBinary()
 	if err != nil {
 		return nil, err
 	}
-	object := command.PutObject.Object
+	if err := record.sealer.start(ctx, s, request.Bucket.Name, request.Key); err != nil {
+		return nil, err
+	}
+	described := summary
+	if sourceBucket == request.Bucket.ID && source.Key == request.Key &&
+		(request.Source.KeepsTags || request.Attributes.Includes(source.Attributes)) {
+		described.Attributes.Tags = nil // The index may keep the history of source, which would not know them as sealed.
+	}
+	blob := record.sealer.sealContent(content, &described)
+	defer blob.releaseBuffer()
+	result, err := record.writeAndCommit(ctx, blob, func(stored dataclient.StoredBlob) (indexcmd.Command, error) {
+		command := request.buildCommand(summary)
+		command.PutObject.SharedSource = &indexcmd.SharedSource{
+			Key: indexcmd.ObjectKey{Bucket: sourceBucket, Key: source.Key}, Version: source.Version,
+			Record: &indexcmd.CopyRecord{
+				Blob: stored.Ref, Seal: record.sealer.seals[0], Placement: stored.Placement,
+				FirstSharedBlob: source.Blobs[0].ID,
+			},
+		}
+		return command, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	object := request.buildCommand(summary).PutObject.Object
 	object.Blobs, object.Seals, object.Parts = source.Blobs, source.Seals, source.Parts
 	object.Version, object.IsNullVersion, object.ModifiedAt = result.Version, result.IsNullVersion, result.ModifiedAt
 	return &object, nil

@@ -166,20 +166,20 @@ func (a *audit) findLostUploads(ctx context.Context, cursor []byte) (losses Loss
 	return losses, page.Next, nil
 }
 
-// WalkLostDeletions passes to visit the blobs that are pending deletion and have no valid copy, together with the nodes
-// that may still hold them. It needs model.Format6.
-func WalkLostDeletions(
-	ctx context.Context, index Index, visit func(lost []*indexcmd.PurgeLostBlobs, nodes []UnsearchedNode) error,
+// WalkLostUnlinkedBlobs passes to visit the blobs of query that have no valid copy, together with the nodes that
+// may still hold them. query selects the pending deletions or the records of copies. It needs model.Format6.
+func WalkLostUnlinkedBlobs(
+	ctx context.Context, index Index, query indexquery.UnlinkedBlobsQuery,
+	visit func(lost []*indexcmd.PurgeLostBlobs, nodes []UnsearchedNode) error,
 ) error {
 	a := &audit{index: index, nodes: newNodeClient(index.GetTransport())}
-	for cursor, hasMore := []byte(nil), true; hasMore; hasMore = len(cursor) > 0 {
-		query := &indexquery.UnlinkedBlobsQuery{Cursor: cursor, PendingOnly: true}
-		result, _, err := a.runQuery(ctx, indexquery.Query{UnlinkedBlobs: query})
+	for hasMore := true; hasMore; hasMore = len(query.Cursor) > 0 {
+		result, _, err := a.runQuery(ctx, indexquery.Query{UnlinkedBlobs: &query})
 		if err != nil {
 			return err
 		}
 		page := result.UnlinkedBlobs
-		blobs := make([]*storedBlob, len(page.PendingRows))
+		blobs := make([]*storedBlob, len(page.PendingRows)+len(page.CopyRows))
 		for position := range blobs {
 			blobs[position] = &storedBlob{ref: page.Blobs[position]}
 		}
@@ -191,7 +191,9 @@ func WalkLostDeletions(
 			if blob.isReadable() {
 				continue
 			}
-			if row := page.PendingRows[position]; len(lost) == 0 || lost[len(lost)-1].Row != row {
+			if query.CopyRecordsOnly {
+				lost = append(lost, &indexcmd.PurgeLostBlobs{CopyRows: page.CopyRows[position : position+1]})
+			} else if row := page.PendingRows[position]; len(lost) == 0 || lost[len(lost)-1].Row != row {
 				lost = append(lost, &indexcmd.PurgeLostBlobs{Row: row})
 			}
 			lost[len(lost)-1].IDs = append(lost[len(lost)-1].IDs, blob.ref.ID)
@@ -199,7 +201,7 @@ func WalkLostDeletions(
 		if err := visit(lost, a.nodes.listUnsearchedNodes()); err != nil {
 			return err
 		}
-		cursor = page.Next
+		query.Cursor = page.Next
 	}
 	return nil
 }

@@ -48,8 +48,8 @@ type Report struct {
 	// Copies counts the blobs on all disks, except those of the recovery log.
 	Copies int64 `json:"copies"`
 	// Pending counts the copies that belong to no object and are not due for collection: those of
-	// unfinished uploads, and of deletes, overwrites and failed writes within the grace period. Under
-	// load it includes the objects that were written during the audit.
+	// unfinished uploads, and of deletes, overwrites and failed writes within the grace period, and the records
+	// of shared copies. Under load it includes the objects that were written during the audit.
 	Pending           int64 `json:"pending"`
 	CollectionEnabled bool  `json:"collection_enabled"`
 	// NeedsSalvage is set until a restore is finished. Every copy that the index lacks is then an orphan.

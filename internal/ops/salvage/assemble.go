@@ -82,7 +82,7 @@ func listLostUploads(pieces []*piece, lineage model.Lineage) []*upload {
 		case last.Upload != 0:
 			multipartUploads[last.Upload] = append(multipartUploads[last.Upload], written)
 		case written.isWhole():
-			groups = append(groups, []*upload{newObject(last, written)})
+			groups = append(groups, []*upload{newObject(last, slices.Concat(written[0].sharedPieces, written))})
 		default:
 			groups = append(groups, splitIntoFragments(written))
 		}

@@ -132,17 +132,25 @@ func DropLostObjects(ctx context.Context, index *metaclient.Client, options Drop
 	if report.UploadCount = int64(len(aborts)); err != nil || options.IsDryRun {
 		return report, err
 	}
-	// During a restore, the index purges the blobs of the backup at once.
-	if err := commitCommands(ctx, index, aborts); err != nil || isRestoring || state.Format < model.Format6 {
+	if err := commitCommands(ctx, index, aborts); err != nil || state.Format < model.Format6 {
 		return report, err
 	}
-	return report, purgeLostDeletions(ctx, index, options.IgnoresUnreachableNodes)
+	// The index has the copy of each of these records, so a restore need not wait for a node that may hold one.
+	records := indexquery.UnlinkedBlobsQuery{CopyRecordsOnly: true}
+	err = purgeLostBlobs(ctx, index, records, options.IgnoresUnreachableNodes || isRestoring)
+	if err != nil || isRestoring { // During a restore, the index purges the released blobs of the backup at once.
+		return report, err
+	}
+	deletions := indexquery.UnlinkedBlobsQuery{PendingOnly: true}
+	return report, purgeLostBlobs(ctx, index, deletions, options.IgnoresUnreachableNodes)
 }
 
-// purgeLostDeletions takes the lost blobs of removed versions out of the index. Their partitions would otherwise count
-// as unavailable for the rest of the grace period.
-func purgeLostDeletions(ctx context.Context, index *metaclient.Client, ignoresUnreachableNodes bool) error {
-	return fsck.WalkLostDeletions(ctx, index, func(lost []*indexcmd.PurgeLostBlobs, nodes []fsck.UnsearchedNode) error {
+// purgeLostBlobs takes the lost blobs of query out of the index. They serve no client, but their partitions would
+// count as unavailable.
+func purgeLostBlobs(
+	ctx context.Context, index *metaclient.Client, query indexquery.UnlinkedBlobsQuery, ignoresUnreachableNodes bool,
+) error {
+	purgePage := func(lost []*indexcmd.PurgeLostBlobs, nodes []fsck.UnsearchedNode) error {
 		if len(nodes) > 0 && !ignoresUnreachableNodes {
 			return nil
 		}
@@ -151,7 +159,8 @@ func purgeLostDeletions(ctx context.Context, index *metaclient.Client, ignoresUn
 			commands = append(commands, indexcmd.Command{Maintenance: &indexcmd.Maintenance{PurgeLostBlobs: purge}})
 		}
 		return commitCommands(ctx, index, commands)
-	})
+	}
+	return fsck.WalkLostUnlinkedBlobs(ctx, index, query, purgePage)
 }
 
 // excludeLockedVersions reports the versions that the index would refuse to remove, and returns the others.

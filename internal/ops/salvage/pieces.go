@@ -16,9 +16,19 @@ type piece struct {
 	// seal and descriptor are zero for a record of format 1.
 	seal       model.Seal
 	descriptor *seal.Descriptor
+	// sharedPieces is set for the record of a copy by resolveCopyRecords. They have the bytes of the copy.
+	sharedPieces []*piece
 }
 
-func (p *piece) getSize() int64 { return int64(p.seal.GetContentSize(p.records[0].Ref)) }
+// getSize returns the number of an object's bytes in the piece.
+func (p *piece) getSize() int64 {
+	if p.isCopyRecord() {
+		return 0
+	}
+	return int64(p.seal.GetContentSize(p.records[0].Ref))
+}
+
+func (p *piece) isCopyRecord() bool { return p.descriptor != nil && p.descriptor.IsCopyRecord }
 
 // isLost reports whether the piece was written before the restore to lineage, and the index has none of its IDs.
 func (p *piece) isLost(lineage model.Lineage) bool {

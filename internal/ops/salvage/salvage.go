@@ -88,6 +88,7 @@ type salvager struct {
 	index   *metaclient.Client
 	buckets *bucketCache
 	diskReader
+	blobSearch *fsck.BlobSearch
 	// backupGeneration is the newest generation of the restored index, or zero.
 	backupGeneration model.Generation
 
@@ -106,7 +107,7 @@ func newSalvager(index *metaclient.Client, options Options) *salvager {
 		Options: options, index: index, buckets: newBucketCache(index), reachableNodes: map[model.NodeID]*ring.Node{},
 		uncertainties: map[model.NodeID]wire.Uncertainty{},
 	}
-	s.transport = index.GetTransport()
+	s.transport, s.blobSearch = index.GetTransport(), fsck.NewBlobSearch(index)
 	return s
 }
 
@@ -201,6 +202,8 @@ func (s *salvager) salvageKey(ctx context.Context, records []record) error {
 		return err
 	}
 	pieces, failures := collectPieces(records, indexedVersions, s.keys)
+	pieces, copyFailures := s.resolveCopyRecords(ctx, pieces, indexedVersions)
+	failures = append(failures, copyFailures...)
 	failures = append(failures, restorePartMD5s(pieces, s.report.Lineage, func(part transfer) io.Reader {
 		return &contentReader{ctx: ctx, disks: &s.diskReader, pieces: part}
 	})...)

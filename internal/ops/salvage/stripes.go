@@ -153,7 +153,8 @@ func rewriteVersions(
 		workers.Go(func() error {
 			bucket, err := buckets.findBucket(ctx, version.Bucket)
 			if bucket != nil && err == nil {
-				content := &contentReader{ctx: ctx, disks: reader, pieces: listPieces(version)}
+				pieces := listPieces(version.Sources, version.Object.Seals)
+				content := &contentReader{ctx: ctx, disks: reader, pieces: pieces}
 				err = replaceBlobs(ctx, bucket, version.Object, content)
 			}
 			if code := model.CodeOf(err); err == nil || code == model.CodePreconditionFailed {
@@ -166,10 +167,10 @@ func rewriteVersions(
 	return workers.Wait()
 }
 
-func listPieces(version fsck.DisplacedVersion) (pieces []*piece) {
-	for index, source := range version.Sources {
+func listPieces(sources []fsck.BlobSource, seals model.Seals) (pieces []*piece) {
+	for index, source := range sources {
 		stored := record{StoredRecord: wire.StoredRecord{Ref: source.Ref}, Nodes: source.Nodes, Stripe: source.Stripe}
-		pieces = append(pieces, &piece{records: []record{stored}, seal: version.Object.Seals.GetSeal(index)})
+		pieces = append(pieces, &piece{records: []record{stored}, seal: seals.GetSeal(index)})
 	}
 	return pieces
 }

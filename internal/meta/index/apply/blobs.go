@@ -10,8 +10,8 @@ import (
 
 // A blob has one row in rows.TableBlob from its first commit until it is purged or enters a stripe, and that row
 // never changes. Its state is where else it is named: it is staged while in rows.TableStaged or in a part,
-// live while in a manifest, and pending deletion while in rows.TablePendingDeletion. It is always in
-// exactly one of them.
+// live while in a manifest or a rows.LinkedCopy, and pending deletion while in rows.TablePendingDeletion.
+// It is always in exactly one of them.
 
 func (t *Transaction) checkIndexSpace() error {
 	if t.Settings.IndexFull {
@@ -176,6 +176,10 @@ func (t *Transaction) wasBlobPurged(id model.BlobID) bool {
 
 // purgeLostBlobs may leave an empty row.
 func (t *Transaction) purgeLostBlobs(command *indexcmd.PurgeLostBlobs) {
+	if len(command.CopyRows) > 0 {
+		t.purgeLostCopyRecords(command)
+		return
+	}
 	key := rows.TablePendingDeletion.EncodeNumber(command.Row)
 	row := rows.DecodeRecord[rows.PendingDeletion](&t.Reader, t.Get(key))
 	if row == nil {

@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"bytes"
+
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/meta/index/rows"
@@ -12,6 +14,7 @@ import (
 // On the data disks each blob has a label: the bucket, the key and the sealed attributes of its upload. A linked copy
 // is a version that the labels of its list do not describe. A list that only linked copies hold is stale, because
 // it keeps something that was deleted. Gateways then give each of those copies its own blobs, with ReplaceBlobs.
+// Until then, a small blob with the label of the copy, its record, lets salvage find it.
 //
 // A list enters the coding queue when all its versions are in a coded class. No version in model.ClassStandard can
 // get it afterwards, so that happens once.
@@ -21,6 +24,8 @@ type blobSource struct {
 	*model.Object
 	// hasOtherLabel means that a label that describes the source does not describe the new version.
 	hasOtherLabel bool
+	// record is nil, or the linked blob of the new version's indexcmd.CopyRecord.
+	record *model.BlobRef
 }
 
 // shareSourceBlobs gives put.added, which is a copy of source, the blobs and the parts of that version.
@@ -45,11 +50,42 @@ func (t *Transaction) shareSourceBlobs(put *mutation, source *indexcmd.SharedSou
 	if isOutdated && (!replacesSource || row.Size <= model.MaxContentSize) {
 		return indexcmd.ErrSourceNotShareable
 	}
+	record, err := t.linkCopyRecord(source.Record, &row.Object)
+	if err != nil {
+		return err
+	}
 	if object.Blobs, object.Seals = row.Blobs, row.Seals; object.PartCount > 0 {
 		object.Parts = row.Parts
 	}
 	put.source = inheritLabel(object, &row.Object, source.Key == put.key.ObjectKey && !isOutdated)
+	put.source.record = record
 	return nil
+}
+
+// linkCopyRecord enters the blob of record into the index, unless record is nil. It changes nothing if it fails.
+func (t *Transaction) linkCopyRecord(record *indexcmd.CopyRecord, source *model.Object) (*model.BlobRef, error) {
+	if record == nil {
+		return nil, nil
+	} else if record.FirstSharedBlob != source.Blobs[0].ID {
+		return nil, indexcmd.ErrSourceNotShareable
+	}
+	size := int64(record.Seal.GetContentSize(record.Blob))
+	return &record.Blob, t.linkBlobs(0, []model.BlobRef{record.Blob}, model.Seals{record.Seal}, size, &record.Placement)
+}
+
+// purgeLostCopyRecords leaves the copies without records. It ignores a row that does not name its ID.
+func (t *Transaction) purgeLostCopyRecords(command *indexcmd.PurgeLostBlobs) {
+	for index, key := range command.CopyRows[:min(len(command.CopyRows), len(command.IDs))] {
+		if !bytes.HasPrefix(key, rows.TableLinkedCopy.EncodePrefix()) {
+			continue
+		}
+		linked := rows.DecodeRecord[rows.LinkedCopy](&t.Reader, t.Get(key))
+		if linked != nil && linked.Record != nil && linked.Record.ID == command.IDs[index] {
+			t.purgeLostBlob(*linked.Record)
+			linked.Record = nil
+			t.setRecord(key, linked)
+		}
+	}
 }
 
 // inheritLabel sets the history of object, which gets the blobs of source and has its own attributes already.
@@ -82,7 +118,10 @@ func (t *Transaction) acquireBlobs(target indexcmd.ObjectKey, version *model.Obj
 	}
 	if source.hasOtherLabel || t.isLinkedCopy(before, source.Object) {
 		after.CopyCount++
-		t.setRecord(rows.EncodeLinkedCopyKey(version), rows.LinkedCopy{Target: target, Version: version.Version})
+		t.setRecord(rows.EncodeLinkedCopyKey(version),
+			rows.LinkedCopy{Target: target, Version: version.Version, Record: source.record})
+	} else if source.record != nil {
+		t.scheduleBlobDeletion(*source.record) // The labels of the list describe the version.
 	}
 	t.updateSharedList(version, before, after)
 }
@@ -100,7 +139,11 @@ func (t *Transaction) releaseVersionBlobs(version *model.Object) {
 	}
 	if t.isLinkedCopy(before, version) {
 		after.CopyCount--
-		t.deleteRow(rows.EncodeLinkedCopyKey(version))
+		key := rows.EncodeLinkedCopyKey(version)
+		if linked := rows.DecodeRecord[rows.LinkedCopy](&t.Reader, t.Get(key)); linked != nil && linked.Record != nil {
+			t.scheduleBlobDeletion(*linked.Record)
+		}
+		t.deleteRow(key)
 	}
 	t.updateSharedList(version, before, after)
 }

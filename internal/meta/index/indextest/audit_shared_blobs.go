@@ -33,7 +33,10 @@ func (a *auditor) addVersionReferences(bucket model.BucketID, version *model.Obj
 	if linked != nil {
 		list.CopyCount++
 		target := indexcmd.ObjectKey{Bucket: bucket, Key: version.Key}
-		expected := rows.LinkedCopy{Target: target, Version: version.Version}
+		expected := rows.LinkedCopy{Target: target, Version: version.Version, Record: linked.Record}
+		if linked.Record != nil {
+			a.addReferences(*linked.Record)
+		}
 		a.check(*linked == expected, "the linked copy %+v is stored as %+v", expected, *linked)
 	}
 }

@@ -12,6 +12,8 @@ func (v *View) readUnlinkedBlobs(query *indexquery.UnlinkedBlobsQuery) (*indexqu
 	sources, cursor := []rows.Table{rows.TableStaged, rows.TablePart, rows.TablePendingDeletion}, query.Cursor
 	if query.PendingOnly {
 		sources = []rows.Table{rows.TablePendingDeletion}
+	} else if query.CopyRecordsOnly {
+		sources = []rows.Table{rows.TableLinkedCopy}
 	}
 	if len(cursor) == 0 {
 		cursor = sources[0].EncodePrefix()
@@ -20,13 +22,13 @@ func (v *View) readUnlinkedBlobs(query *indexquery.UnlinkedBlobsQuery) (*indexqu
 	if firstSource < 0 {
 		return nil, model.Errorf(model.CodeInvalidArgument, "the cursor %x is not from an earlier page", cursor)
 	}
-	page := new(indexquery.UnlinkedBlobPage)
+	page, copyRowCount := new(indexquery.UnlinkedBlobPage), 0
 	for _, source := range sources[firstSource:] {
 		if rows.Table(cursor[0]) != source {
 			cursor = source.EncodePrefix()
 		}
 		for key, value := range v.ScanRange(cursor, rows.ComputePrefixEnd(source.EncodePrefix())) {
-			if len(page.Blobs) >= maxInventoryCount {
+			if max(len(page.Blobs), copyRowCount) >= maxInventoryCount {
 				page.Next = slices.Clone(key)
 				return page, nil
 			}
@@ -36,6 +38,11 @@ func (v *View) readUnlinkedBlobs(query *indexquery.UnlinkedBlobsQuery) (*indexqu
 				page.Blobs = append(page.Blobs, v.DecodeBlob(key, value))
 			case rows.TablePart:
 				page.Blobs = append(page.Blobs, rows.DecodeRecord[model.Part](&v.Reader, value).Blobs...)
+			case rows.TableLinkedCopy:
+				if record := rows.DecodeRecord[rows.LinkedCopy](&v.Reader, value).Record; record != nil {
+					page.Blobs, page.CopyRows = append(page.Blobs, *record), append(page.CopyRows, slices.Clone(key))
+				}
+				upload, copyRowCount = 0, copyRowCount+1
 			default:
 				isStripe := func(blob model.BlobRef) bool { return blob.ID.IsFragment() }
 				pending := rows.DecodeRecord[rows.PendingDeletion](&v.Reader, value).Blobs

@@ -77,6 +77,8 @@ type LinkedCopy struct {
 	_       struct{} `cbor:",toarray"`
 	Target  indexcmd.ObjectKey
 	Version model.VersionID
+	// Record is the blob of the version's indexcmd.CopyRecord, or nil. This row holds its only reference.
+	Record *model.BlobRef
 }
 
 // StaleLabel is a row of TableStaleLabel.
