@@ -18,5 +18,9 @@ The test is `TestMachineWithTwoHostLabelsHoldsOneCopy`. This needs format 6, and
 Neither value is enough alone: an address may belong to a NAT or be reused, and clones of a running machine share a boot ID. Cloned images share `/etc/machine-id`, and containers lack it. The boot ID only connects the
 labels, so a reboot moves nothing on a machine with one label. One with two labels counts as two hosts between the registrations of its nodes after a reboot.
 
-**What remains.** Nodes of one machine that also differ in their addresses look like two machines, as `TestKnownBugMachineWithTwoAddressesAndLabelsHoldsTwoCopies` shows.
-The boot ID alone would also merge the containers or network namespaces that stand for hosts in a trial. A mistyped zone or rack on all nodes of a host looks exactly like a new one.
+**Two addresses.** Nodes that also differed in their addresses, such as containers without `--host`, still looked like two machines. Those of one zone and rack with the same boot ID are now one host too,
+provided that a kernel remains for each copy. The copies are then on different machines whether the nodes are containers or clones. Clones only cost an uneven fill until their next reboot.
+The tests are `TestMachineWithTwoAddressesAndLabelsHoldsOneCopy` and `TestClonesOfAMachineStayApartIfTheKernelsAreFewerThanTheCopies`.
+
+**The limit.** With fewer kernels than copies the labels decide. Three containers of one machine and three clones of a running machine state the same boot IDs, addresses and labels. The clones need their labels,
+and the containers have too few machines for any placement. A mistyped zone or rack looks exactly like a new one.
