@@ -35,6 +35,8 @@ The index does not keep the former key, because that would have to be erased in 
 Only a gateway can seal blobs, so gateways claim the due copies from the leader, and use the command of the re-encryption. The claims are in the leader's memory, and a duplicate fails at its commit.
 The release of a stale list is a late part of an old deletion. Each record of the generation log names the oldest such deletion, and the check then waits for that generation too.
 
+Each copy also writes a small [record for the salvage](bugs/salvage-omits-shared-copies.md). The measurements below precede it.
+
 ## Wrong guesses
 
 - We let every copy of a multipart object keep its ETag. S3 and release 0.4.0 give it the MD5 of its bytes, and the history checker relies on that, as other programs may.

@@ -6,19 +6,15 @@
 
 **Cause.** The cluster time runs on the monotonic clock, which stands still in a suspension. The index limited ages only from the next reading of the members' clocks on.
 
-**Fix.** The leader remembers the stamps that it has reason to doubt, and the next reading reports the first of them. The index limits the age of those timestamps if that reading is more than 15 minutes ahead.
-Lifecycle rules pause until then. The leader doubts a client's stamp in three cases:
+**Fix.** The index trusts no timestamp as the start of an age until a later poll of the members' clocks has been reported. Each reading states the cluster time before its poll, and the index keeps the span of the writes since then.
+If the time then jumps by more than 15 minutes beyond the uptime, those writes get an age limit. That follows from the log alone, so no election, restart or correction of a clock can lose it.
 
-- It has no valid poll, as after a jump of its own clock.
-- Its poll is more than 15 minutes ahead of the stamp.
-- The next poll shows that the members' clocks have jumped and its own has not. That covers the stamps since the previous poll.
+**Cost.** No write waits or fails. The writes of the last two or three seconds before a stop or a suspension of over 15 minutes age only while the cluster runs, and so expire late.
+The index keeps eight limits. After more such stops under load it merges the closest, and the versions between those are late by the later stops too. It needs format 6.
 
-**Cost.** No write waits or fails. In the third case, the uploads of up to a second before the suspension expire late by its length. The report needs format 6.
+That lateness cannot be avoided without a poll for each write. A slow leader writes the same entry just before a suspension and just after it.
 
-**Rejected.** Doubting the last second before every jump, which makes uploads late after each ordinary suspension, and soon exceeds the eight limits that the index keeps.
-Refusing writes until the index has the reading, which does not help a leader that is slow itself.
+**Rejected.** An earlier fix kept the doubtful stamps in the leader's memory, to spare ordinary stops. An election within 2 s lost them, and a slow leader whose clock was corrected before its next poll doubted nothing.
+Refusing writes until the index has the reading does not help a leader that is slow itself.
 
-**What remains.** The doubt is in the leader's memory for up to 2 s, and a change of the leader in that time loses it, as `TestKnownBugElectionLosesTheDisputeOfASuspension` shows.
-A slow leader whose clock is corrected before its next poll notices nothing.
-
-**Tests.** `TestWritesOfASlowGatewayAfterASuspensionAreDisputedUntilReported`, `TestPollThatRevealsASuspensionDisputesTheStampsSinceThePreviousOne` and `TestReadingLimitsTheAgeOfTheUploadsThatItDisputes`.
+**Tests.** `TestUploadAfterTheLastPollDoesNotAgeByAJumpOfTheClocks` and `TestReadingConfirmsOnlyTheTimestampsBeforeItsPoll`.

@@ -1,18 +1,20 @@
-# `finish-restore` omits the copies after the backup (open)
+# `finish-restore` omitted the copies after the backup
 
 **Found by** an independent test of shared copies.
 
 **How it showed.** Photos were uploaded, copied to other keys and deleted after the backup. After `restore --accept-loss`, the salvage reported nothing as unsalvaged, but had the bytes only under the deleted keys.
 
-**Cause.** Salvage reads the descriptors on the data disks, and a copy that shares its source's blobs writes none. Once a gateway has rewritten the copy, it has its own.
+**Cause.** Salvage reads the descriptors on the data disks, and a copy that shared its source's blobs wrote none. Two histories that copy one photo to different keys left the same disks, so only a write for each copy removes the loss.
 
-**Not fixed.** Each copy would need a blob of its own for its descriptor. That costs every copy a write to N disks, and breaks the rule that versions share whole lists of blobs, on which their release, coding and `fsck` rely.
-The command and the manual now say that such copies must be repeated. An exact restore keeps them.
+**Fix.** The gateway writes a **record** before it commits the copy. That is a small blob with the copy's key and descriptor, whose content lists the shared blobs. It names no key of the source, so a move still erases that.
+The index refuses the copy if the source has got other blobs meanwhile. The row of the linked copy owns the record, so versions still share whole lists, and the delete or the rewrite of the copy releases it.
+Salvage searches all disks and stripes for the listed blobs, whether or not the restored index has them. `finish-restore` and `object drop-lost` take a record without a copy out of the index, and keep its version.
 
-Reading the copies from the recovery log was considered too. It helps only where the log has survived, and an exact restore then keeps them anyway. The key of a copy whose entry is in the gap is on no disk,
-so no change to the salvage alone can return it.
+**Cost.** Each copy waits for one small write to N disks, and fails like an upload if they are full or down. The record has a row in the index, and `fsck` counts its copies as pending. It needs format 6.
 
-Two histories that copy one photo to different keys, and then lose that entry, leave the same disks. So only a write for each copy removes the loss completely.
-The copies before the gap survive `restore --accept-loss` without a directory. Those after it could be read from the later segments and frames. That needs a second reader of the commands, which must run before the new lineage overwrites the tail files, and was not built.
+**Rejected.** Reading the copies from the recovery log helps only where the log has survived. A record in the version's list of blobs would break the sharing of whole lists, on which the release and the coding rely.
 
-**Test.** `TestKnownBugCopyAfterTheBackupIsNotSalvaged`, which is expected to fail.
+**What has no record.** A copy onto its own key that keeps the upload's metadata is treated like a change of tags. Its record omits the tags, whose erasure the index could not track.
+An undo writes nothing to the data disks, so a version that it brings back has the record of the copy only while that exists.
+
+**Tests.** `TestSharedCopiesAfterTheBackupAreSalvaged` and `TestRestoreKeepsACopyWhoseRecordWasCollected`.

@@ -20,7 +20,7 @@ members assumed that it is a third witness, but it may share a host with either 
 Transitions use the same ages. Object Lock was not affected, because a retention must also pass on the uptime.
 
 **Options that failed.** Dating a disputed write by the later reading lets one fast clock date all later writes in the future. Refusing every write during a dispute makes one
-unnoticed wrong clock and one crash an outage. A limit for every log entry covered the uploads just before each ordinary stop, and made them late.
+unnoticed wrong clock and one crash an outage. A limit for every log entry covered the uploads just before each ordinary stop, and made them late. The next fix accepts that.
 
 The uploads between a suspension and that reading needed [another fix](first-uploads-after-a-suspension-expire.md).
 

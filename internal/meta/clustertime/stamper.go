@@ -13,8 +13,9 @@
 //  4. It never steps back. While it is ahead of the members and of the last client, it runs 0.1% slow.
 //  5. While the members that answer disagree by more than model.MaxUnconfirmedClockStep, a client does not decide
 //     between them, because it may share a host with either. Their last agreement decides, or clients are refused.
-//  6. The monotonic clock stands still while the machines are suspended, and the index learns of that only with the
-//     next reading. A Dispute covers the stamps in between.
+//
+// The monotonic clock stands still while the machines are suspended, and the leader may learn of that only with its
+// next poll. The index therefore trusts no stamp as the start of an age until then (rows.UnconfirmedWrites).
 package clustertime
 
 import (
@@ -61,24 +62,10 @@ type Stamper struct {
 	clientTime time.Time
 	// confirmedAt is when the members or a client last agreed that time needs no step.
 	confirmedAt time.Duration
-	// lastClientStamp is that of the last batch of a client.
-	lastClientStamp time.Time
-	dispute         Dispute
 }
 
 // StampBatch returns the stamp of the next log entry. It fails only for a client's batch, which must not be proposed.
 func (s *Stamper) StampBatch(readings Readings) (indexcmd.Stamp, error) {
-	stamp, err := s.computeStamp(readings)
-	if err == nil && !readings.Client.IsZero() {
-		s.lastClientStamp = s.time
-		if members := readings.Members; members.IsZero() || members.Latest.Sub(s.time) > model.MaxUnconfirmedClockStep {
-			s.addDispute(s.time)
-		}
-	}
-	return stamp, err
-}
-
-func (s *Stamper) computeStamp(readings Readings) (indexcmd.Stamp, error) {
 	s.advanceTime(readings)
 	members, client := readings.Members, readings.Client
 	if members.IsZero() {

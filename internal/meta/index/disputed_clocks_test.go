@@ -37,6 +37,7 @@ func TestUploadThatASlowClockDatedLivesForItsWholePeriod(t *testing.T) {
 	f := newFixture(t, 1)
 	bucket := f.createExpiringBucket(7)
 	f.requireCommit(f.buildPut(bucket, "earlier"))
+	f.advanceTime(2*time.Second, time.Second)
 	f.runWithLatestOffset(10*day, 2*time.Second, time.Second)
 	f.requireCommit(f.buildPut(bucket, "first"))
 	f.runWithLatestOffset(10*day, time.Hour, time.Minute)
@@ -53,26 +54,34 @@ func TestUploadThatASlowClockDatedLivesForItsWholePeriod(t *testing.T) {
 	require.Zero(t, f.countVersions(bucket, "photo"))
 }
 
-func TestReadingLimitsTheAgeOfTheUploadsThatItDisputes(t *testing.T) {
+// No reading tells the index of the suspension before the clocks jump, as if the leader had changed or was slow itself.
+func TestUploadAfterTheLastPollDoesNotAgeByAJumpOfTheClocks(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 1)
-	bucket := f.createExpiringBucket(7)
-	f.requireCommit(f.buildPut(bucket, "earlier"))
-	f.advanceTime(2*time.Second, time.Second)
-	disputedTime := f.requireCommit(f.buildPut(bucket, "photo")).ModifiedAt
-	f.elapsed, f.now = f.elapsed+time.Minute, f.now.Add(10*day)
-	for _, command := range f.planner.Plan(f.elapsed, f.now) {
-		if command.Maintenance.AdvanceClock != nil {
-			command.Maintenance.DisputedTime = disputedTime
+	for _, writesBeforeReading := range []bool{false, true} {
+		f := newFixture(t, 1)
+		bucket := f.createExpiringBucket(7)
+		f.advanceTime(2*time.Second, time.Second)
+		f.requireCommit(f.buildPut(bucket, "earlier"))
+		f.now = f.now.Add(time.Second)
+		polledTime := f.requireCommit(f.buildPut(bucket, "photo")).ModifiedAt
+		f.elapsed += time.Minute
+		for _, command := range f.planner.Plan(f.elapsed, f.now) {
+			if command.Maintenance.AdvanceClock != nil {
+				command.Maintenance.PolledTime = polledTime
+			}
+			f.requireCommit(command)
 		}
-		f.requireCommit(command)
+		if f.now = f.now.Add(10 * day); !writesBeforeReading {
+			f.advanceTime(time.Minute, time.Minute)
+		}
+		f.requireCommit(f.buildPut(bucket, "other"))
+		f.advanceTime(6*day, day/2)
+		require.Zero(t, f.countVersions(bucket, "earlier"))
+		require.Equal(t, 1, f.countVersions(bucket, "photo"))
+		f.advanceTime(2*day+time.Hour, day/2)
+		require.Zero(t, f.countVersions(bucket, "photo"))
+		require.Len(t, f.state.Load().AgeLimits, 1)
 	}
-	f.requireCommit(f.buildPut(bucket, "other"))
-	f.advanceTime(6*day, day/2)
-	require.Zero(t, f.countVersions(bucket, "earlier"))
-	require.Equal(t, 1, f.countVersions(bucket, "photo"))
-	f.advanceTime(2*day+time.Hour, day/2)
-	require.Zero(t, f.countVersions(bucket, "photo"))
 }
 
 func TestAgeLimitEndsWhenTheOtherClockProvesWrong(t *testing.T) {

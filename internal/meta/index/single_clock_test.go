@@ -17,6 +17,7 @@ func TestFastClockOfASingleMemberExpiresNoNewObject(t *testing.T) {
 		Name: "photos", Lifecycle: []model.LifecycleRule{{IsEnabled: true, ExpirationDays: 30}},
 	})
 	f.requireCommit(f.buildPut(bucket, "photo"))
+	f.runSingleMember(2*time.Second, time.Second)
 	f.now = f.now.Add(40 * day)
 	f.requireCommit(f.buildPut(bucket, "other"))
 	f.runSingleMember(time.Minute, time.Second)

@@ -39,15 +39,15 @@ type clockPoll struct {
 	narrowed   clustertime.Bounds
 	isAgreed   bool
 	voterCount int
+	// appliedTime is the cluster time of the index before startedAt. Every earlier timestamp precedes the poll.
+	appliedTime int64
 }
 
 // describeReadings completes the step that advances the clock to bounds.Earliest. The group may have gained a voter
 // since the poll, whose clock the bounds lack.
-func (p clockPoll) describeReadings(step *indexcmd.Maintenance, dispute clustertime.Dispute) {
+func (p clockPoll) describeReadings(step *indexcmd.Maintenance) {
 	step.LatestWallTime, step.HasSingleClock = p.bounds.Latest.UnixMilli(), p.voterCount == 1
-	if !dispute.First.IsZero() {
-		step.DisputedTime = dispute.First.UnixMilli()
-	}
+	step.PolledTime = p.appliedTime
 }
 
 // monotonicOrigin is the origin of clustertime.Readings.Monotonic.
@@ -79,33 +79,11 @@ func (c *clusterClock) recordPoll(poll clockPoll) {
 		reference = previous.narrowed.Earliest.Add(poll.startedAt.Sub(previous.startedAt))
 	}
 	poll.narrowed, poll.isAgreed = poll.bounds.Narrow(reference)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	// This host's clock has missed a jump of the members' clocks, so readPoll has continued the previous poll past it.
-	if previous != nil && poll.measureLead()-previous.measureLead() > model.MaxUnconfirmedClockStep {
-		c.stamper.DisputeStampsSince(previous.startedAt.Sub(monotonicOrigin))
-	}
 	c.lastPoll.Store(&poll)
 }
 
-// measureLead returns how far the members' clocks are ahead of this host's.
-func (p clockPoll) measureLead() time.Duration { return p.bounds.Latest.Sub(p.startedAt.Round(0)) }
-
-// readDisputedPoll returns readPoll, and the dispute that a reading from it must report.
-func (c *clusterClock) readDisputedPoll() (clockPoll, clustertime.Dispute) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.readPoll(time.Now()), c.stamper.GetDispute()
-}
-
-func (c *clusterClock) endDispute(reported clustertime.Dispute) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.stamper.EndDispute(reported)
-}
-
 // pollVoters keeps the previous result if no majority answers.
-func (c *clusterClock) pollVoters(ctx context.Context, transport *rpc.Client, addresses []string) {
+func (c *clusterClock) pollVoters(ctx context.Context, transport *rpc.Client, addresses []string, appliedTime int64) {
 	ctx, cancel := context.WithTimeout(ctx, clockPollTimeout)
 	defer cancel()
 	startedAt := time.Now()
@@ -130,7 +108,9 @@ func (c *clusterClock) pollVoters(ctx context.Context, transport *rpc.Client, ad
 		bounds := clustertime.ComputeBounds(readings, len(addresses))
 		isDecided := position == len(addresses)-1 || bounds.Latest.Sub(bounds.Earliest) <= clockPollTimeout
 		if isDecided && !bounds.IsZero() {
-			c.recordPoll(clockPoll{startedAt: startedAt, bounds: bounds, voterCount: len(addresses)})
+			c.recordPoll(clockPoll{
+				startedAt: startedAt, bounds: bounds, voterCount: len(addresses), appliedTime: appliedTime,
+			})
 		}
 	}
 }
@@ -140,7 +120,8 @@ func (n *node) runClockPolls(ctx context.Context) {
 	transport := rpc.NewClient(n.clientConfig.Credentials)
 	defer transport.Close()
 	wait.RunSteps(ctx, nil, func() time.Duration {
-		if n.clock.pollVoters(ctx, transport, n.group.GetStatus().Voters); n.clock.readMembers(time.Now()).IsZero() {
+		n.clock.pollVoters(ctx, transport, n.group.GetStatus().Voters, n.index.GetClock().Time)
+		if n.clock.readMembers(time.Now()).IsZero() {
 			return clockRetryInterval
 		}
 		return clockPollInterval

@@ -43,31 +43,17 @@ func TestLastAgreementDecidesBetweenTwoVoters(t *testing.T) {
 func TestClockIsSingleUntilAPollHasReadASecondVoter(t *testing.T) {
 	var clock clusterClock
 	var step indexcmd.Maintenance
-	clock.recordOffsets(time.Now(), 1, time.Hour).describeReadings(&step, clustertime.Dispute{})
+	clock.recordOffsets(time.Now(), 1, time.Hour).describeReadings(&step)
 	require.True(t, step.HasSingleClock)
-	clock.recordOffsets(time.Now(), 2, time.Hour, 0).describeReadings(&step, clustertime.Dispute{})
+	clock.recordOffsets(time.Now(), 2, time.Hour, 0).describeReadings(&step)
 	require.False(t, step.HasSingleClock)
 }
 
-func TestPollThatRevealsASuspensionDisputesTheStampsSinceThePreviousOne(t *testing.T) {
-	const suspension = 240 * time.Hour
-	for _, offset := range []time.Duration{0, suspension} {
-		var clock clusterClock
-		now := time.Now()
-		for range 2 {
-			now = now.Add(time.Second)
-			poll := clock.recordOffsets(now, 3, 0, 0, 0)
-			_, err := clock.stamper.StampBatch(clustertime.Readings{
-				Monotonic: now.Sub(monotonicOrigin), Members: poll.narrowed, Client: now.Round(0),
-			})
-			require.NoError(t, err)
-		}
-		var step indexcmd.Maintenance
-		poll := clock.recordOffsets(now.Add(time.Second), 3, 0, offset, offset)
-		if poll.describeReadings(&step, clock.stamper.GetDispute()); offset == 0 {
-			require.Zero(t, step.DisputedTime)
-		} else {
-			require.Equal(t, now.UnixMilli(), step.DisputedTime)
-		}
-	}
+func TestReadingConfirmsOnlyTheTimestampsBeforeItsPoll(t *testing.T) {
+	var clock clusterClock
+	var step indexcmd.Maintenance
+	now := time.Now()
+	clock.recordPoll(clockPoll{startedAt: now, bounds: clustertime.Bounds{Earliest: now, Latest: now}, appliedTime: 7})
+	clock.readPoll(now.Add(time.Second)).describeReadings(&step)
+	require.EqualValues(t, 7, step.PolledTime)
 }

@@ -2,7 +2,6 @@ package metanode
 
 import (
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -74,26 +73,20 @@ func (n *leaderTerm) runMaintenance(ctx context.Context) {
 	start := time.Now()
 	wait.RunSteps(ctx, nil, func() time.Duration {
 		n.lifecycle.exchange(planner)
-		poll, dispute := n.clock.readDisputedPoll()
+		poll := n.clock.readPoll(time.Now())
 		if poll.bounds.IsZero() {
 			return clockRetryInterval
 		}
-		if planner.LatestWallTime = poll.bounds.Latest.UnixMilli(); !dispute.First.IsZero() {
-			planner.LatestWallTime = math.MaxInt64 // Lifecycle rules pause until the index knows of the dispute.
-		}
+		planner.LatestWallTime = poll.bounds.Latest.UnixMilli()
 		commands := append(planner.Plan(time.Since(start), poll.bounds.Earliest), n.planIDKey()...)
-		position := slices.IndexFunc(commands, isClockAdvance)
-		if position >= 0 {
-			poll.describeReadings(commands[position].Maintenance, dispute)
+		if position := slices.IndexFunc(commands, isClockAdvance); position >= 0 {
+			poll.describeReadings(commands[position].Maintenance)
 		}
 		if update := n.planIndexFull(time.Since(start)); update != nil {
 			commands = append(commands, indexcmd.Command{UpdateSettings: update})
 		}
 		if len(commands) > 0 {
 			if n.commitMaintenance(ctx, commands) {
-				if position >= 0 {
-					n.clock.endDispute(dispute)
-				}
 				return 0
 			}
 			planner.DiscardLifecycleScan()

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -32,8 +33,13 @@ func (t *Transaction) advanceTime(batch *indexcmd.Batch) int64 {
 	if t.SingleClock != nil {
 		t.SingleClock = t.SingleClock.AddTimestamp(t.Time)
 	}
-	if t.Format >= model.Format6 && t.IsClusterTimeLagging(0) && slices.ContainsFunc(batch.Commands, startsAge) {
-		t.AgeLimits = t.AgeLimits.AddTimestamp(t.Time)
+	if t.Format >= model.Format6 && slices.ContainsFunc(batch.Commands, startsAge) {
+		if t.IsClusterTimeLagging(0) {
+			t.AgeLimits = t.AgeLimits.AddTimestamp(t.Time)
+		} else {
+			t.LimitAgesBehind(t.Time)
+			t.UnconfirmedWrites.AddTimestamp(t.Time)
+		}
 	}
 	return t.Time
 }
@@ -49,10 +55,10 @@ func (t *Transaction) advanceAgeLimits(step *indexcmd.Maintenance, elapsed int64
 	if t.SingleClock != nil && !step.HasSingleClock {
 		t.AgeLimits = t.AgeLimits.AddSingleClock(t.SingleClock, t.Time)
 	}
-	if step.DisputedTime != 0 {
-		t.AgeLimits = t.AgeLimits.AddTimestamp(step.DisputedTime)
-	}
-	t.AgeLimits = t.AgeLimits.AddUptime(elapsed, max(step.AdvanceClock.WallTime, step.LatestWallTime))
+	latest := max(step.AdvanceClock.WallTime, step.LatestWallTime)
+	t.LimitAgesBehind(latest - elapsed)
+	t.AgeLimits = t.AgeLimits.AddUptime(elapsed, latest)
+	t.UnconfirmedWrites.ConfirmBefore(cmp.Or(step.PolledTime, t.Time+1))
 }
 
 // startClusterTime begins at the members' time, in an index that has had an earlier format.

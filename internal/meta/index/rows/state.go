@@ -110,8 +110,9 @@ type Header struct {
 	// LifecycleProgress is the last indexcmd.LifecycleProgress. It is replaced, never modified.
 	LifecycleProgress []uint32 `cbor:"1121,keyasint,omitempty"`
 
-	// AgeLimits needs model.Format6.
-	AgeLimits AgeLimits `cbor:"1450,keyasint,omitempty"`
+	// AgeLimits and UnconfirmedWrites need model.Format6.
+	AgeLimits         AgeLimits         `cbor:"1450,keyasint,omitempty"`
+	UnconfirmedWrites UnconfirmedWrites `cbor:"2470,keyasint,omitzero"`
 	// UsedReserveBytes estimates the growth since model.Settings.IndexFull was set, and needs model.Format6.
 	UsedReserveBytes int64 `cbor:"1453,keyasint,omitempty"`
 	// Branch, unless zero, numbers the history after the last entries that the lineage may have lost. Like a lineage
