@@ -25,8 +25,8 @@ type Maintenance struct {
 	RecoveryLog *RecoveryLogStep `cbor:"540,keyasint,omitempty"`
 	// LatestWallTime accompanies AdvanceClock, and needs model.Format4. The clocks of a majority have not passed it.
 	LatestWallTime int64 `cbor:"110,keyasint,omitempty"`
-	// PolledTime accompanies AdvanceClock, and is ignored before model.Format6. Unless it is zero, the timestamps from it
-	// on may have been assigned after the members' clocks were read.
+	// PolledTime accompanies AdvanceClock, and is ignored before model.Format6. Unless it is zero, the timestamps from
+	// it on may have been assigned after the members' clocks were read.
 	PolledTime int64 `cbor:"1870,keyasint,omitempty"`
 	// ExpireAttributes needs model.Format4.
 	ExpireAttributes *ExpireAttributes `cbor:"160,keyasint,omitempty"`

@@ -52,7 +52,7 @@ type SharedSource struct {
 	Record *CopyRecord `cbor:"2470,keyasint,omitempty"`
 }
 
-// CopyRecord is a new blob with the label of a shared copy, whose content lists the shared blobs. Only salvage reads it.
+// CopyRecord is a new blob with the label of a shared copy, whose content lists the shared blobs. Salvage reads it.
 type CopyRecord struct {
 	Blob      model.BlobRef  `cbor:"1,keyasint"`
 	Seal      model.Seal     `cbor:"2,keyasint"`

@@ -6,7 +6,6 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
-	"photostore/internal/cluster/seal"
 	"photostore/internal/gateway/dataclient"
 )
 
@@ -20,7 +19,8 @@ func (s *Store) ShareBlobs(
 		Size: source.Size, MD5: source.MD5, PartCount: source.PartCount, Checksum: source.Checksum,
 		Attributes: request.Attributes,
 	}
-	record := transfer{store: s, requester: request.Requester, sealer: sealer{common: seal.Descriptor{IsCopyRecord: true}}}
+	record := transfer{store: s, requester: request.Requester}
+	record.sealer.common.IsCopyRecord = true
 	content, err := (&model.Object{Size: source.Size, Blobs: source.Blobs, Seals: source.Seals}).MarshalBinary()
 	if err != nil {
 		return nil, err
@@ -31,7 +31,8 @@ func (s *Store) ShareBlobs(
 	described := summary
 	if sourceBucket == request.Bucket.ID && source.Key == request.Key &&
 		(request.Source.KeepsTags || request.Attributes.Includes(source.Attributes)) {
-		described.Attributes.Tags = nil // The index may keep the history of source, which would not know them as sealed.
+		// The index may keep the history of source, which would not know the tags as sealed.
+		described.Attributes.Tags = nil
 	}
 	blob := record.sealer.sealContent(content, &described)
 	defer blob.releaseBuffer()
