@@ -36,6 +36,8 @@ type CheckpointRef struct {
 	// ended. Both are zero before model.Format6.
 	StartCommandCount  uint64 `cbor:"1781,keyasint,omitempty"`
 	UploadCommandCount uint64 `cbor:"1782,keyasint,omitempty"`
+	// SealingKey was in use before Applied, or is zero before model.Format6. Manifest may have a later key.
+	SealingKey model.DataKeyID `cbor:"2470,keyasint,omitempty"`
 }
 
 // SegmentHeader precedes the entries of a segment.

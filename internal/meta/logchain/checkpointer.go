@@ -1,6 +1,7 @@
 package logchain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -109,7 +110,7 @@ func (c *checkpointer) isOutdated(ctx context.Context, chain *recoverylog.Chain,
 	if c.assessBlobs() == blobLost || now.Sub(time.UnixMilli(newest.CreatedAt)).Abs() >= maxCheckpointAge ||
 		exceedsReplayLimit(newest, c.Index.GetCommandCount()) ||
 		chain.SegmentBytes >= min(replayBytes, maxReplayBytes) ||
-		newest.Manifest.Seals.GetSeal(0).Key != c.Index.GetState().SealingKey {
+		cmp.Or(newest.SealingKey, newest.Manifest.Seals.GetSeal(0).Key) != c.Index.GetState().SealingKey {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, erasurePollInterval)

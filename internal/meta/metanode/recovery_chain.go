@@ -10,6 +10,7 @@ import (
 
 	"photostore/internal/base/telemetry"
 	"photostore/internal/cluster/metaclient"
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
 	"photostore/internal/cluster/rpc"
 	"photostore/internal/meta/controller"
@@ -53,10 +54,13 @@ func (n *node) handleUploadCheckpoint(
 	diskCount := len(slices.Collect(placementMap.Nodes()))
 	passes, _ := n.handleListErasurePasses(ctx, &rpc.Empty{})
 	_, createdAt := n.index.GetAppliedTime()
-	commandCount := n.index.GetCommandCount()
+	commandCount, state := n.index.GetCommandCount(), n.index.GetState()
 	uploaded, err := logchain.UploadCheckpoint(ctx, n.newBlobStore(client), *id, diskCount, n.group.ExportCheckpoint)
 	uploaded.StartCommandCount, uploaded.UploadCommandCount = commandCount, n.index.GetCommandCount()-commandCount
 	uploaded.CreatedAt = createdAt.UnixMilli()
+	if state.Format >= model.Format6 {
+		uploaded.SealingKey = state.SealingKey
+	}
 	if len(*passes) > 0 {
 		uploaded.ErasedUntil = (*passes)[len(*passes)-1].ErasedUntil
 	}

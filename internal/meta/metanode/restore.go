@@ -156,7 +156,8 @@ func (r *restorer) stageState(
 		return replica.WriteHistory(vfs.Default, stagedDirectory, rebuilt.History)
 	})
 	if errors.Is(err, logchain.ErrGap) || errors.Is(err, restore.ErrUnknownEnd) {
-		lastResort := "the last resort is `photostore restore --accept-loss`, with the newest backup"
+		lastResort := "the last resort is `photostore restore --accept-loss`, which restores the log up to the gap. " +
+			"Give it a backup only if that is newer, because it then ignores the log"
 		if request.AcceptsLoss {
 			lastResort = "give the directory of the newest backup, or without one run `photostore init --adopt`"
 		}
