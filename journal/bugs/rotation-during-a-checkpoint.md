@@ -2,7 +2,7 @@
 
 **Found by** a review of the recovery log.
 
-**How it showed.** The data key was rotated while a member uploaded a checkpoint. The log under the former key, which holds the new key, then stayed on the data disks until the next checkpoint, for up to a day.
+**How it would show.** The data key is rotated while a member uploads a checkpoint. The log under the former key, which holds the new key, then stays on the data disks until the next checkpoint, for up to a day.
 
 **Cause.** The leader compared the present key with that of the checkpoint's manifest, which is written last.
 
@@ -10,4 +10,4 @@
 
 **Cost.** One field, which needs format 6.
 
-**Test.** `TestRotationDuringAnUploadCausesAnotherCheckpoint`.
+**Test.** `TestRotationDuringAnUploadOutdatesTheCheckpoint`. A test of real processes with slow syncs passed without the fix too, and was dropped.

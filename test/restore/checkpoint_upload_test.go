@@ -7,8 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"photostore/internal/cluster/indexcmd"
-	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
 	"photostore/test/harness"
 )
@@ -75,25 +73,4 @@ func TestUploadOfACheckpointContinuesThroughAnElection(t *testing.T) {
 	c.StartAll()
 	c.WaitUntilRecoverable()
 	c.Run("restore", "--dry-run")
-}
-
-func TestRotationDuringAnUploadCausesAnotherCheckpoint(t *testing.T) {
-	const startMessage = "uploading a checkpoint"
-	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3})
-	c.waitForOtherCheckpoint(0)
-	client := c.ConnectMetadata()
-	startCount := c.countMemberLogLines(startMessage)
-	var detaches []func()
-	for _, name := range c.ListNames(harness.RoleData) {
-		detaches = append(detaches, c.TamperWithSyncs(name, "delay_enter=1s"))
-	}
-	c.Run("data-key", "rotate", "--now")
-	c.waitForMemberLogLines(startMessage, startCount+1)
-	rotation := indexcmd.Command{AddDataKey: &indexcmd.AddDataKey{Key: model.GenerateDataKey()}}
-	_, err := client.Commit(t.Context(), rotation)
-	require.NoError(t, err)
-	for _, detach := range detaches {
-		detach()
-	}
-	c.waitForMemberLogLines(startMessage, startCount+2)
 }

@@ -4,11 +4,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"photostore/internal/cluster/model"
-	"photostore/test/harness"
 )
 
-// No blob can be written while an owner is paused, so only a change of the index succeeds.
 func TestCopyMovesNoBytes(t *testing.T) {
 	t.Parallel()
 	c := startEnvironment(t, 0).newClient(t, "http")
@@ -16,9 +16,13 @@ func TestCopyMovesNoBytes(t *testing.T) {
 	c.send("PUT", "large", strings.Repeat("a", model.MaxContentSize+1), "X-Amz-Meta-Camera: x100").expectStatus(200)
 	versioned := c.withNewBucket()
 	versioned.enableVersioning()
-	owner := c.cluster.ListNames(harness.RoleData)[0]
-	c.cluster.Pause(owner)
-	defer c.cluster.Resume(owner)
+	index := c.cluster.ConnectMetadata()
+	getBlobs := func(bucket, key string) []model.BlobRef {
+		resolution, err := index.Resolve(t.Context(), "", bucket, key, model.LatestVersion)
+		require.NoError(t, err)
+		return resolution.Object.Blobs
+	}
+	smallBlobs, largeBlobs := getBlobs(c.bucket, "key"), getBlobs(c.bucket, "large")
 
 	c.send("PUT", "key", "", c.formatSourceHeader("key"), "X-Amz-Metadata-Directive: REPLACE",
 		"Content-Type: video/mp4").expectStatus(200)
@@ -28,4 +32,8 @@ func TestCopyMovesNoBytes(t *testing.T) {
 		expectStatus(200)
 	versioned.send("PUT", "key", "", versioned.formatSourceHeader("key"), "X-Amz-Metadata-Directive: REPLACE",
 		"Cache-Control: max-age=60").expectStatus(200)
+	require.Equal(t, smallBlobs, getBlobs(c.bucket, "key"))
+	require.Equal(t, smallBlobs, getBlobs(c.bucket, "other"))
+	require.Equal(t, largeBlobs, getBlobs(c.bucket, "large"))
+	require.Equal(t, largeBlobs, getBlobs(versioned.bucket, "key"))
 }

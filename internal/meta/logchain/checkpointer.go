@@ -98,6 +98,11 @@ func exceedsReplayLimit(newest recoverylog.CheckpointRef, commandCount uint64) b
 	return commandCount+newest.UploadCommandCount >= newest.StartCommandCount+maxReplayCommandCount
 }
 
+// precedesRotation reports whether the upload of checkpoint began under another key than sealingKey.
+func precedesRotation(checkpoint recoverylog.CheckpointRef, sealingKey model.DataKeyID) bool {
+	return cmp.Or(checkpoint.SealingKey, checkpoint.Manifest.Seals.GetSeal(0).Key) != sealingKey
+}
+
 // isOutdated is also true after a rotation of the data key, because the log under the former key holds the new one.
 // Only a new checkpoint makes a lost blob unnecessary, which then lets its partition be confirmed again.
 func (c *checkpointer) isOutdated(ctx context.Context, chain *recoverylog.Chain, source statusapi.MetaNodeStatus) bool {
@@ -110,7 +115,7 @@ func (c *checkpointer) isOutdated(ctx context.Context, chain *recoverylog.Chain,
 	if c.assessBlobs() == blobLost || now.Sub(time.UnixMilli(newest.CreatedAt)).Abs() >= maxCheckpointAge ||
 		exceedsReplayLimit(newest, c.Index.GetCommandCount()) ||
 		chain.SegmentBytes >= min(replayBytes, maxReplayBytes) ||
-		cmp.Or(newest.SealingKey, newest.Manifest.Seals.GetSeal(0).Key) != c.Index.GetState().SealingKey {
+		precedesRotation(newest, c.Index.GetState().SealingKey) {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, erasurePollInterval)
