@@ -3,7 +3,6 @@ package disks_test
 import (
 	"fmt"
 	"net/http"
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,19 +12,14 @@ import (
 
 func TestCompletelyFullMetadataDiskServesDeletes(t *testing.T) {
 	t.Parallel()
-	const unshare = "unshare --map-root-user --mount"
-	if output, err := exec.Command("sh", "-c", unshare+" mount -t tmpfs tmpfs /tmp").CombinedOutput(); err != nil {
-		t.Skipf("cannot mount in a user namespace: %v: %s", err, output)
-	}
+	skipUnlessMountsWork(t)
 	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 1})
 	bucket := cluster.CreateBucket("photos")
 	bucket.PutRandomObject("photo", 1000)
 	cluster.Kill("meta-1")
 
-	// The working directory keeps the original files reachable below the mount. Another file takes all free space.
-	cluster.StartAfterShellCommand(fmt.Sprintf(`[ -n "$IS_UNSHARED" ] || IS_UNSHARED=1 exec %s "$0" "$@"
-		cd %[2]q; mount -t tmpfs -o size=32m tmpfs %[2]q; cp -R . %[2]q; cd /
-		cat /dev/zero >%[2]q/filler 2>/dev/null || true`, unshare, cluster.Dev.GetNodeDirectory("meta-1")), "meta-1")
+	startOnSmallDisk(cluster, "meta-1", 32<<20,
+		fmt.Sprintf("cat /dev/zero >%q/filler 2>/dev/null || true", cluster.Dev.GetNodeDirectory("meta-1")))
 	cluster.WaitForReadiness("meta-1")
 	cluster.WaitUntilSettled()
 	require.Contains(t, cluster.ReadLog("meta-1"), "removing the ballast file")

@@ -7,6 +7,8 @@ const (
 	capacityDivisor = 128
 	// minSegmentBytes keeps the smallest disks from getting a checkpoint after every segment.
 	minSegmentBytes = 1 << 20
+	// fullDiskSegmentBytes fits into the reserve of a disk of 40 MiB.
+	fullDiskSegmentBytes = 1 << 20
 	// maxReservedCheckpointBytes is half of the checkpoints' reserve on a large disk.
 	maxReservedCheckpointBytes = 256 << 20
 )

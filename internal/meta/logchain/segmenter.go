@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"photostore/internal/cluster/changelog"
@@ -33,6 +34,8 @@ type segmenter struct {
 	cutAt time.Time
 	// missingSince is zero unless the next entry was found neither on a member nor in a tail file.
 	missingSince time.Time
+	// hasFailed means that the last call of writeRunInParts returned an error.
+	hasFailed bool
 }
 
 func newSegmenter(k *Keeper) *segmenter {
@@ -102,7 +105,7 @@ func (s *segmenter) writeSegments(ctx context.Context) error {
 		}
 		var run Run
 		if run, err = s.readEntries(ctx, start, end); err == nil {
-			err = s.writeRun(ctx, run)
+			err = s.writeRunInParts(ctx, run)
 		}
 	}
 	return err
@@ -148,10 +151,28 @@ func (s *segmenter) readFromMembers(ctx context.Context, start model.EntryID, gr
 	return run, nil
 }
 
-func (s *segmenter) writeRun(ctx context.Context, run Run) error {
+// writeRunInParts writes one segment, or several small ones if the disks may lack the space for that. Each of those
+// frees its entries in the tail files, and so admits the deletes that make room for the rest.
+func (s *segmenter) writeRunInParts(ctx context.Context, run Run) error {
 	if len(run.Entries) == 0 {
 		return errors.New("the members have returned no log entry")
 	}
+	maxBytes := math.MaxInt
+	if s.hasFailed || !s.hasWritablePartition() {
+		maxBytes = fullDiskSegmentBytes
+	}
+	part := Run{Start: run.Start}
+	for entries := range run.SplitEntries(maxBytes) {
+		part = Run{part.GetLast(), entries}
+		err := s.writeRun(ctx, part)
+		if s.hasFailed = err != nil; s.hasFailed {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *segmenter) writeRun(ctx context.Context, run Run) error {
 	chain, last := s.Index.GetRecoveryChain(), run.GetLast()
 	header, added := buildSegmentHeader(chain, run.Start, s.ancestors), recoverylog.SegmentRef{Last: last}
 	if s.ancestors = header.Ancestors; s.Index.GetState().Format >= model.Format6 {
