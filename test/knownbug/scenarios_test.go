@@ -24,7 +24,6 @@ var scenarios = []struct {
 	// runsAlone is set for a script that measures latency.
 	runsAlone bool
 }{
-	{name: "code_change_fills_disks"},
 	{name: "data_node_secret_controls_cluster"},
 	{name: "index_has_readable_secrets"},
 	{name: "lost_ssds_lose_recent_changes"},

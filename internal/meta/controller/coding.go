@@ -27,7 +27,29 @@ func (v View) buildStripeView() stripeplan.View {
 
 // StepCoding calls stripeplan.Planner.Step. It may run beside the other steps.
 func (c *Controller) StepCoding(now time.Time, view View) (*indexcmd.Command, error) {
-	return c.stripes.Step(now, view.buildStripeView())
+	stripeView := view.buildStripeView()
+	stripeView.ReadSpareSpace = func() map[model.NodeID]stripeplan.SpareSpace { return c.measureSpareSpace(now, view) }
+	return c.stripes.Step(now, stripeView)
+}
+
+// measureSpareSpace applies the spaceBudget of the moves to a change of the code.
+func (c *Controller) measureSpareSpace(now time.Time, view View) map[model.NodeID]stripeplan.SpareSpace {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.refreshSummary(now, view)
+	fleet := c.detector.buildFleetReport(c.summary.placementMap)
+	if !fleet.isComplete {
+		return nil
+	}
+	budget, spare := newSpaceBudget(c.summary, fleet, view.ReadUsage()), map[model.NodeID]stripeplan.SpareSpace{}
+	for node := range c.summary.placementMap.Nodes() {
+		disk := budget.disks[node.ID]
+		spare[node.ID] = stripeplan.SpareSpace{
+			BatchBytes: disk.getSpareBytes(budget.reservedFraction),
+			TotalBytes: disk.getSpareBytes(budget.minFinalFraction) - disk.plannedBytes,
+		}
+	}
+	return spare
 }
 
 // ClaimStripes calls stripeplan.Planner.Claim.

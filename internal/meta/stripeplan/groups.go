@@ -121,9 +121,16 @@ func (d *destinations) hasEnoughOwners(group ring.Group) bool {
 	return d.placementMap.CountToleratedOwners(group) >= d.placementMap.GetTargetReplicaCount()-1
 }
 
-// takeEmptiestGroup requires a group. usage is indexed by group ID, and grows by slotBytes for the result.
-func (d *destinations) takeEmptiestGroup(usage planner.Usage, slotBytes int64) model.GroupID {
-	emptiest := slices.MinFunc(d.groups, func(a, b model.GroupID) int {
+// takeEmptiestGroup requires a group, and returns one of preferred if it can. usage is indexed by group ID, and grows
+// by slotBytes for the result.
+func (d *destinations) takeEmptiestGroup(
+	usage planner.Usage, preferred map[model.GroupID]bool, slotBytes int64,
+) model.GroupID {
+	groups := d.groups
+	if slices.ContainsFunc(groups, func(id model.GroupID) bool { return preferred[id] }) {
+		groups = slices.DeleteFunc(slices.Clone(groups), func(id model.GroupID) bool { return !preferred[id] })
+	}
+	emptiest := slices.MinFunc(groups, func(a, b model.GroupID) int {
 		return cmp.Compare(usage[a].Bytes, usage[b].Bytes)
 	})
 	usage[emptiest].Bytes += slotBytes

@@ -45,6 +45,8 @@ type View struct {
 	Settings model.Settings
 	// ReadGroupUsage returns the size of a mean slot for each group of Map.
 	ReadGroupUsage func() planner.Usage
+	// ReadSpareSpace returns no entry for a data node whose space is unknown. Only Step calls it.
+	ReadSpareSpace func() map[model.NodeID]SpareSpace
 	// ReadQueue answers from the applied state, which includes every commit that a data node has seen.
 	ReadQueue func(*indexquery.CodingQuery) (*indexquery.CodingPage, error)
 }
@@ -78,6 +80,9 @@ type Planner struct {
 	needsGroups bool
 	// outdatedFrom is the next stripe whose code may need a replacement.
 	outdatedFrom model.BlobID
+	// rewriteBytes is the size of the blobs that the last plan found waiting for a rewrite.
+	rewriteBytes float64
+	budget       rewriteBudget
 }
 
 // New returns a planner that has no work before its first Step.
@@ -107,7 +112,13 @@ func (p *Planner) Step(now time.Time, view View) (*indexcmd.Command, error) {
 	if err != nil || p.status.Load() == nil || findPause(view.Settings) != "" {
 		return nil, err
 	}
-	if p.needsGroups || p.hasInadequateStripes() {
+	isChangingCode := p.hasInadequateStripes()
+	if isChangingCode {
+		p.updateBudget(now, &view)
+	} else {
+		p.budget = rewriteBudget{}
+	}
+	if p.needsGroups || isChangingCode {
 		if command := p.destinations.planGroups(); command != nil {
 			return command, nil
 		}
@@ -159,7 +170,8 @@ func (p *Planner) Claim(now time.Time, view View, request *wire.ClaimStripesRequ
 		}
 		claim.Stripes, p.ready, totalBytes = append(claim.Stripes, claimed), p.ready[1:], totalBytes+stripeBytes
 	}
-	claim.Group = p.destinations.takeEmptiestGroup(p.usage, totalBytes/int64(claim.Code.GetSlotCount()))
+	claim.Group = p.destinations.takeEmptiestGroup(p.usage, p.budget.roomyGroups,
+		totalBytes/int64(claim.Code.GetSlotCount()))
 	p.leases[node.ID] = lease{node.Incarnation, now.Add(leaseDuration), claim.Stripes}
 	return claim, nil
 }
@@ -218,6 +230,7 @@ func (p *Planner) planStripes(now time.Time, view *View) (*wire.FlushCodingRespo
 		return isDue(queued.Since) || (isRewrite(queued) && isRewriteDue(queued.Since))
 	})
 	hasRewrite := slices.ContainsFunc(page.Blobs, isRewrite)
+	p.rewriteBytes = sumRewriteBytes(page.Blobs)
 	if d.choiceErr == nil {
 		former := stripeFormer{d.choice.StripeCode, d.placementMap.GetTargetReplicaCount()}
 		p.ready = former.formStripes(slices.Clone(pool))
@@ -293,6 +306,9 @@ func (p *Planner) publishStatus(view *View, page *indexquery.CodingPage, obstacl
 	status := &statusapi.Coding{
 		Obstacle: obstacle, QueuedBlobs: page.Counts.QueuedBlobs, UnreadableBlobs: unreadableCount,
 		Stripes: page.Counts.Stripes, DamagedStripes: page.Counts.DamagedStripes,
+	}
+	if obstacle == "" && p.budget.isExhausted && p.rewriteBytes == 0 {
+		status.Obstacle = spaceObstacle
 	}
 	if d := p.destinations; d.choiceErr == nil {
 		status.Code = d.choice.String()

@@ -39,6 +39,7 @@ func newFixture(t *testing.T, nodeCount, zoneCount int) *fixture {
 		Map:      ringtest.NewMap(t, 1, 3, newRegistrations(1, nodeCount, zoneCount)), ReadQueue: f.readQueue,
 		ReadGroupUsage: func() planner.Usage { return f.usage },
 	}
+	f.setSpareSpace(SpareSpace{BatchBytes: 1 << 40, TotalBytes: 1 << 40})
 	return f
 }
 

@@ -87,6 +87,7 @@ func (v *View) hasWaited(since model.Generation) bool {
 }
 
 // planCodeReplacement returns a command that damages the next stripes of a group with an outdated code, or nil.
+// It takes only the stripes that fit into p.budget.
 func (p *Planner) planCodeReplacement(view *View) (*indexcmd.Command, error) {
 	group, isFound := p.destinations.findOutdatedGroup(p.usage, p.outdatedFrom.GetGroup())
 	if !isFound {
@@ -101,12 +102,16 @@ func (p *Planner) planCodeReplacement(view *View) (*indexcmd.Command, error) {
 		return nil, err
 	}
 	var members []model.BlobRef
+	p.budget.isExhausted = false
 	for _, stripe := range page.GroupStripes {
-		if p.outdatedFrom = stripe.ID; stripe.DamagedIn == nil {
-			members = append(members, stripe.LiveMembers[0])
+		if p.outdatedFrom = stripe.ID; stripe.DamagedIn != nil {
+			continue
+		} else if !p.budget.tryCharge(stripe.LiveMembers) {
+			break
 		}
+		members = append(members, stripe.LiveMembers[0])
 	}
-	if len(page.GroupStripes) < indexquery.MaxStripesPerPage {
+	if !p.budget.isExhausted && len(page.GroupStripes) < indexquery.MaxStripesPerPage {
 		p.outdatedFrom = model.NewStripeID(0, group+1, [8]byte{})
 	}
 	if len(members) == 0 {
