@@ -8,8 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"photostore/internal/cluster/model"
 )
 
 // saveFirstProgressOnFullDisk fills the file system of a store with blobCount blobs, until its reserve file is removed.
@@ -43,7 +41,6 @@ func TestFirstProgressOfASmallStoreOnAFullDiskUsesTheReserve(t *testing.T) {
 	require.NoError(t, saveFirstProgressOnFullDisk(t, 1))
 }
 
-// A store without blobs has no reserve file. docs/limits.md states this limit.
-func TestFirstProgressOnAFullDiskWithoutAReserveReportsDiskFull(t *testing.T) {
-	requireCode(t, model.CodeDiskFull, saveFirstProgressOnFullDisk(t, 0))
+func TestFirstProgressOfAnEmptyStoreOnAFullDiskUsesTheReserve(t *testing.T) {
+	require.NoError(t, saveFirstProgressOnFullDisk(t, 0))
 }

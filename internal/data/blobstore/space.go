@@ -246,9 +246,6 @@ func (s *Store) runWithReserveAbove(keptBytes int64, operation func() error) err
 
 // getErasureReserveBytes returns the smallest target size of the reserve file.
 func (s *Store) getErasureReserveBytes() int64 {
-	if s.GetUsage().Blobs == 0 {
-		return 0
-	}
 	return erasureReserveBlocks * s.directory.geometry.AlignUp(1)
 }
 
@@ -267,7 +264,7 @@ func (s *Store) updateReserveFile() error {
 	usage := s.GetUsage()
 	targetBytes := min(usage.Bytes/reserveDivisor/reserveUnit*reserveUnit, maxReserveBytes)
 	targetBytes = max(targetBytes, s.getErasureReserveBytes())
-	if usage.Full && s.reserveFileBytes == 0 && targetBytes > 0 {
+	if usage.Full && s.reserveFileBytes == 0 {
 		return s.allocateReserveUpTo(s.getErasureReserveBytes())
 	}
 	if usage.Full || (s.reserveFileBytes >= targetBytes/2 && s.reserveFileBytes <= targetBytes*2) {
