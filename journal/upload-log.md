@@ -117,5 +117,5 @@ its blobs, and [`check-erased`](../docs/deletes.md) waits for that.
 | The SSD fails or hangs | The status names its nodes, which keep serving. The uploads that they cannot read are copied from other replicas, and their part of the recovery log [continues on the hard disks](tail-file.md#when-the-ssd-fails). Restart the nodes when the SSD is replaced |
 | The directory was emptied or rolled back, or its files are damaged | The node copies the uploads that it lacks from other replicas. It starts a new recovery log file, which counts as another log node's |
 | At a start, the directory is unreadable or hangs for 30 s, or `/etc/fstab` lists an SSD that is not mounted | The node runs without it and leaves it unchanged. Once a leader serves, it starts a new recovery log file on its hard disk. `check-erased` fails until the SSD is back or replaced, and the node is restarted |
-| At a start, a part of an upload file is unreadable | The node keeps that file, which may hold a last copy, and sends new uploads to the hard disk. `check-erased` fails until the SSD is readable, emptied or replaced, and the node is restarted |
+| At a start, a part of an upload file is unreadable | The node keeps that file, which may hold a last copy, and sends new uploads to the hard disk. `check-erased` fails until [every partition has all its copies](bugs/unreadable-page-stops-the-upload-log.md), and the node removes the file |
 | The directory belongs to another disk | The node refuses to start. After replacing a hard disk, empty its log directory, which may still hold photos |

@@ -65,9 +65,12 @@ func (s *Store) CheckAbsenceIsCertain() error {
 	return nil
 }
 
-// DiscardHiddenRecords lets compaction remove the segments with unreadable pages. The caller has shown that
-// no blob needs a record that the store does not list.
+// DiscardHiddenRecords lets the store remove the segments and the files of the upload log with unreadable pages. The
+// caller has shown that no blob needs a record that the store does not list.
 func (s *Store) DiscardHiddenRecords() {
+	if d := s.destager.Load(); d != nil {
+		d.log.DiscardHiddenRecords()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unreadLogCause = nil

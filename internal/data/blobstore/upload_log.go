@@ -72,7 +72,7 @@ func scanLogFile(medium io.ReaderAt, size int64, address segment.Address) ([]seg
 	reader := &zeroFillingReader{file: medium}
 	entries, err := segment.Scan(io.NewSectionReader(reader, 0, size), size, address)
 	if err == nil && mayHideRecords(reader.unreadablePages, entries) {
-		err = fmt.Errorf("%d pages are unreadable; restart the node when the SSD is repaired, emptied or replaced",
+		err = fmt.Errorf("%d pages are unreadable; the node keeps the file until every partition has all its copies",
 			len(reader.unreadablePages))
 	}
 	return entries, err

@@ -34,6 +34,18 @@ func (l *Log) ReleaseRecord(e segment.Entry) {
 	}
 }
 
+// DiscardHiddenRecords lets the log erase the files whose scan has failed, and take writes again. The caller has shown
+// that no blob needs a record that Open has not returned. It performs no I/O.
+func (l *Log) DiscardHiddenRecords() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, file := range l.files {
+		file.mayHideRecords = false
+	}
+	l.scanFailure = nil
+	wait.Notify(l.cleanerWakeup)
+}
+
 // WaitUntilErased returns nil when no record from before the call is left, which needs their release.
 func (l *Log) WaitUntilErased(ctx context.Context) error {
 	files := l.sealFiles()
@@ -41,7 +53,7 @@ func (l *Log) WaitUntilErased(ctx context.Context) error {
 	for {
 		l.mutex.Lock()
 		files = slices.DeleteFunc(files, func(file *logFile) bool { return l.files[file.number] != file })
-		err := l.openFailure
+		err := l.getRecoveryFailure()
 		if len(files) > 0 {
 			err = cmp.Or(err, l.erasureFailure)
 		}

@@ -29,7 +29,7 @@ type logFile struct {
 	records map[uint32]segment.Entry
 	// isSealed means that no further commit starts on the file, and isWriting that one is running.
 	isSealed, isWriting bool
-	// mayHideRecords means that the scan has failed for a part of the file. This process never erases it.
+	// mayHideRecords means that the scan has failed for a part of the file. It stays until DiscardHiddenRecords.
 	mayHideRecords bool
 	// releasedAt is the time of the last release, or zero once the released records are erased.
 	createdAt, releasedAt time.Time
@@ -84,7 +84,8 @@ func (l *Log) addFile(number segment.Number, sizeBytes int64) *logFile {
 	return file
 }
 
-// recoverFiles leaves a file that it cannot read to the next start, since that may hold a blob's only copy.
+// recoverFiles keeps a file that it cannot read, since that may hold a blob's only copy. It sets scanFailure, and
+// returns the other errors.
 func (l *Log) recoverFiles() (recovered []segment.Entry, err error) {
 	marker, err := l.options.FS.Open(l.getPath(l.options.MarkerName))
 	if err != nil {
@@ -98,41 +99,41 @@ func (l *Log) recoverFiles() (recovered []segment.Entry, err error) {
 	}
 	isDurable := err == nil
 	for _, number := range numbers {
-		entries, fileErr := l.recoverFile(number)
+		entries, scanErr, fileErr := l.recoverFile(number)
+		isSuspect := scanErr != nil || fileErr != nil || !isDurable
 		for _, e := range entries {
-			recovered = append(recovered, e.WithCorruptFlag(e.IsCorrupt() || fileErr != nil || !isDurable))
+			recovered = append(recovered, e.WithCorruptFlag(e.IsCorrupt() || isSuspect))
 		}
-		err = errors.Join(err, fileErr)
+		l.scanFailure, err = errors.Join(l.scanFailure, scanErr), errors.Join(err, fileErr)
 	}
 	return recovered, err
 }
 
-// recoverFile returns entries together with an error if the file is partly readable, or may not be durable.
-func (l *Log) recoverFile(number segment.Number) ([]segment.Entry, error) {
-	handle, syncErr := l.options.FS.OpenReadWrite(l.getFilePath(number), vfs.WriteCategoryUnspecified)
-	if syncErr == nil {
-		syncErr = handle.SyncData()
+// recoverFile returns entries together with scanErr if the file is partly readable, and with fileErr if it may not be
+// durable.
+func (l *Log) recoverFile(number segment.Number) (entries []segment.Entry, scanErr, fileErr error) {
+	handle, fileErr := l.options.FS.OpenReadWrite(l.getFilePath(number), vfs.WriteCategoryUnspecified)
+	if fileErr == nil {
+		fileErr = handle.SyncData()
 	} else if handle, _ = l.options.FS.Open(l.getFilePath(number)); handle == nil {
-		return nil, syncErr
+		return nil, nil, fileErr
+	}
+	info, err := handle.Stat()
+	if err != nil {
+		return nil, nil, errors.Join(err, handle.Close())
 	}
 	medium := uncached.NewReader(handle, l.geometry)
-	var entries []segment.Entry
-	info, err := handle.Stat()
-	if err == nil {
-		entries, err = l.options.ScanFile(medium, info.Size(), segment.Address{Disk: l.options.Disk, Segment: number})
-	}
+	entries, err = l.options.ScanFile(medium, info.Size(), segment.Address{Disk: l.options.Disk, Segment: number})
 	if err != nil {
-		if err = fmt.Errorf("scan %s: %w", l.getFilePath(number), err); len(entries) == 0 {
-			return nil, errors.Join(err, handle.Close())
-		}
+		scanErr = fmt.Errorf("scan %s: %w", l.getFilePath(number), err)
 	}
 	file := l.addFile(number, info.Size())
-	file.mayHideRecords = err != nil
+	file.mayHideRecords = scanErr != nil
 	file.handle, file.medium, file.isSealed, file.releasedAt = handle, medium, true, time.Now()
 	for _, e := range entries {
 		file.records[e.Offset] = e
 	}
-	return entries, errors.Join(err, syncErr)
+	return entries, scanErr, fileErr
 }
 
 // createFile allocates the file's space. The first commit makes its name durable.

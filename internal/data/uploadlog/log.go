@@ -94,9 +94,9 @@ type Log struct {
 	waitingSince    time.Time
 	// lateSince is zero unless the running commit has timed out.
 	lateSince time.Time
-	// writeFailure lasts until a commit succeeds, erasureFailure until a pass of the cleaner does, and
-	// openFailure as long as the log.
-	writeFailure, erasureFailure, openFailure error
+	// writeFailure lasts until a commit succeeds, erasureFailure until a pass of the cleaner does,
+	// scanFailure until DiscardHiddenRecords, and openFailure as long as the log.
+	writeFailure, erasureFailure, scanFailure, openFailure error
 	// retryAt is when the log takes writes again.
 	retryAt time.Time
 }
@@ -130,8 +130,8 @@ func Open(options Options) (_ *Log, recovered []segment.Entry) {
 	} else {
 		recovered = entries
 	}
-	if l.openFailure != nil {
-		options.Logger.Error("cannot open the upload log", "directory", options.Directory, "error", l.openFailure)
+	if err := l.getRecoveryFailure(); err != nil {
+		options.Logger.Error("cannot open the upload log", "directory", options.Directory, "error", err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	l.stopWorkers = cancel
@@ -155,13 +155,16 @@ func (l *Log) GetStatus() Status {
 	defer l.mutex.Unlock()
 	status := Status{
 		SizeBytes: l.GetSizeBytes(), UsedBytes: l.usedBytes, IsLate: !l.lateSince.IsZero(), IsFull: l.isFull,
-		Failure: cmp.Or(l.openFailure, l.writeFailure, l.erasureFailure),
+		Failure: cmp.Or(l.getRecoveryFailure(), l.writeFailure, l.erasureFailure),
 	}
 	if l.lateReadCount.Load() > 0 || (status.IsLate && time.Since(l.lateSince) >= l.options.HungTimeout) {
 		status.Failure = l.newHungError()
 	}
 	return status
 }
+
+// getRecoveryFailure requires that the caller holds mutex.
+func (l *Log) getRecoveryFailure() error { return cmp.Or(l.openFailure, l.scanFailure) }
 
 func (l *Log) newHungError() error {
 	return fmt.Errorf("%s has not completed a request within %v", l.options.Directory, l.options.HungTimeout)

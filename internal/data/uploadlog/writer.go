@@ -48,7 +48,8 @@ func (l *Log) getPaddedSize(write *Write) int64 {
 func (l *Log) TryAppend(write Write) (isQueued bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.openFailure != nil || !l.lateSince.IsZero() || (l.writeFailure != nil && time.Now().Before(l.retryAt)) {
+	if l.getRecoveryFailure() != nil || !l.lateSince.IsZero() ||
+		(l.writeFailure != nil && time.Now().Before(l.retryAt)) {
 		return false
 	}
 	size := l.getPaddedSize(&write)
