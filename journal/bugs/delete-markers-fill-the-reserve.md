@@ -17,7 +17,7 @@ snapshot makes a member of a full group impossible to replace with an equal disk
 
 **Cost.** In a long shortage, deletes without a version ID fail in versioned buckets. `undo` may report more keys as `unknown` afterwards.
 
-**What remains.** Each delete also leaves a row of about 25 bytes for two grace periods, which orders it against delayed writes. Only the rate of deletes bounds those.
+**What remains.** Each delete also leaves a row of about 25 bytes for two grace periods, which orders it against delayed writes. A removed object makes up for it, and [the other deletes are bounded separately](deletes-grow-a-full-index.md).
 
 **Tests.** `TestFullIndexBoundsMarkersAndSettingsAndTakesRemovals`, `TestFullIndexBoundsUndeliveredEventsAndDropsNone`, `TestLifecycleAddsNoMarkerToAFullIndex` and
 `TestFetchLeavesItsSpareBytesFree`.

@@ -3,41 +3,50 @@ package index
 import (
 	"fmt"
 	"testing"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
-	"photostore/test/knownbug"
 )
 
 // measureRowBytes returns the size of all keys and values.
 func (f *fixture) measureRowBytes() (byteCount int) {
-	f.readRawCheckpoint(func(database *pebble.DB) {
-		iterator, err := database.NewIter(nil)
-		require.NoError(f, err)
-		for iterator.First(); iterator.Valid(); iterator.Next() {
-			byteCount += len(iterator.Key()) + len(iterator.Value())
+	require.NoError(f, f.readView(func(v *view) {
+		for key, value := range v.ScanRange([]byte{0}, []byte{0xff}) {
+			byteCount += len(key) + len(value)
 		}
-		require.NoError(f, iterator.Close())
-	})
+	}))
 	return byteCount
 }
 
-func TestKnownBugDeletesGrowAFullIndex(t *testing.T) {
+func TestDeletesOfAbsentKeysStopGrowingAFullIndex(t *testing.T) {
 	t.Parallel()
 	const deleteCount = 10_000
 	f := newFixture(t, 1)
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
+	versioned := f.createBucket(model.Bucket{Name: "versioned", Versioning: model.VersioningEnabled})
 	f.setIndexFull(true)
-	initialBytes := f.measureRowBytes()
-	f.commitMany(deleteCount, func(number int) indexcmd.Command {
-		return buildDelete(bucket, formatKey(number), model.LatestVersion)
-	})
-	var violation error
-	if addedBytes := f.measureRowBytes() - initialBytes; addedBytes > deleteCount {
-		violation = fmt.Errorf("%d deletes of absent keys add %d bytes to a full index", deleteCount, addedBytes)
+	deleteKeys := func() {
+		f.commitMany(deleteCount, func(number int) indexcmd.Command {
+			return buildDelete(bucket, formatKey(number), model.LatestVersion)
+		})
 	}
-	knownbug.ExpectFailure(t, violation)
+	// Markers take all but 100 KB of the shared budget. The first deletes take the rest, and fill their slots.
+	f.commitMany(3700, func(number int) indexcmd.Command {
+		return buildDelete(versioned, fmt.Sprintf("%01000d", number), model.LatestVersion)
+	})
+	deleteKeys()
+	f.advanceTime(testGrace, time.Second)
+	initialBytes, knownIndex := f.measureRowBytes(), f.GetState().Index
+	deleteKeys()
+	require.Less(t, f.measureRowBytes()-initialBytes, deleteCount)
+
+	f.setIndexFull(false)
+	for range 3 {
+		require.Equal(t, model.CodeConflict, getCode(f.commitKnowing(knownIndex, f.buildPut(bucket, formatKey(1))).Error))
+		f.advanceTime(testGrace, time.Second)
+	}
+	f.requireCommit(f.buildPut(bucket, formatKey(1)))
 }

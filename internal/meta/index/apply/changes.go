@@ -19,14 +19,19 @@ func (t *Transaction) storeChanges() {
 		t.ChangeTime = t.batch.time
 	}
 	value := binary.AppendUvarint(nil, uint64(t.batch.index))
+	isExact := t.tryReserveIdleDeletes()
+	if !isExact {
+		// The slots have a fixed size. They now decide for every earlier known index.
+		t.RecentChangesStart, t.ChangePeriodStart = t.batch.index, t.batch.index
+	}
 	for _, hash := range t.batch.changes {
 		t.changeIndexes[hash.GetSlot()] = t.batch.index
 		t.setRow(rows.TableChange.EncodeNumber(hash.GetSlot()), value)
-		if t.Format >= model.Format2 {
+		if t.Format >= model.Format2 && isExact {
 			t.setRow(rows.TableRecentChange.EncodeNumbers(t.getChangePeriod(), uint64(hash)), value)
 		}
 	}
-	t.batch.changes = t.batch.changes[:0]
+	t.batch.changes, t.batch.idleDeleteCount = t.batch.changes[:0], 0
 	clear(t.batch.replacedIndexes)
 }
 

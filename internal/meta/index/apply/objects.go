@@ -178,6 +178,9 @@ func (t *Transaction) deleteObject(
 	return t.changeVersion(&deletion, func() error {
 		// A delete that finds nothing is a change too: a late write must not land after it.
 		t.recordKeyChange(key.ObjectKey)
+		if deletion.removed == nil && deletion.added == nil {
+			t.batch.idleDeleteCount++
+		}
 		t.recordCondition(key, command.Condition, command.Version)
 		if !addsMarker && !command.IsLost {
 			t.recordDeleteWithoutMarker(key.bucket)

@@ -18,6 +18,8 @@ const (
 	maxReserveBytes    = 16 << 20
 	// rowOverheadBytes estimates a marker or an event without its key.
 	rowOverheadBytes = 100
+	// changeRowBytes estimates a row of rows.TableRecentChange.
+	changeRowBytes = 25
 	// maxTransientBacklog is the number of events up to which a destination counts as keeping up.
 	maxTransientBacklog = 10_000
 )
@@ -51,6 +53,14 @@ func (t *Transaction) checkMutationReserve(m *mutation) (int64, error) {
 	return t.checkReserve(limitBytes, func() int {
 		return (rowCount + t.countBackloggedEvents(m)) * (len(m.key.Key) + rowOverheadBytes)
 	})
+}
+
+// tryReserveIdleDeletes reports whether the batch may add its rows to rows.TableRecentChange. Only a delete that finds
+// nothing is charged, because no removal makes up for its row.
+func (t *Transaction) tryReserveIdleDeletes() bool {
+	growth, err := t.checkReserve(maxIdleMarkerBytes, func() int { return t.batch.idleDeleteCount * changeRowBytes })
+	t.UsedReserveBytes += growth
+	return err == nil
 }
 
 // countBackloggedEvents returns the number of destinations that would keep an event of m in a long backlog.

@@ -78,6 +78,8 @@ type batchScope struct {
 	// replacedIndexes has keyState.WrittenIndex for each key whose current version the batch has changed.
 	replacedIndexes map[indexcmd.ObjectKey]model.LogIndex
 	changes         []rows.ChangeHash
+	// idleDeleteCount is the number of changes whose command has found nothing to delete.
+	idleDeleteCount int
 	// work is what the commands so far have spent of MaxWorkPerBatch.
 	work          int
 	releasedBlobs []model.BlobRef
