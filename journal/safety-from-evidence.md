@@ -57,15 +57,14 @@ because a node does not answer, a corrupt copy exists or collection is off.
 
 ## Rare limits that follow from the design
 
-Three of these can be fixed, and now count as [known issues](../README.md#known-issues): the replaced disk, the overwrites and the empty data node.
+The overwrites can be fixed, and count as a [known issue](../README.md#known-issues).
 
 | Limit | Reason | What to do |
 |---|---|---|
 | While the disk of a gateway's spool stalls, slow transfers wait and new ones can get 503 | Their bytes exceed the memory budget, and have no other storage | Put [`--spool-dir`](../docs/gateways.md) on a healthy local disk |
 | While every disk writes at its full rate, vnodes can move among healthy nodes | A saturated disk cannot take a larger share of the writes, so only moves keep the [bytes even](../docs/data-nodes.md) | Add disks |
-| A disk that is replaced while the mount points shift waits for the repair delay | An added disk and a late one send the same registrations | [Retire it](../docs/data-nodes.md) |
+| A disk that is replaced while the mount points shift waits for the repair delay | [An added disk and a late one send the same registrations](bugs/replacement-among-shifted-mount-points.md) | [Retire it](../docs/data-nodes.md) |
 | A running clone of a disk takes over while the original is down | It has the same identity, as a disk that was moved or restored from a snapshot has | [Stop the clone](../docs/data-nodes.md) |
 | If the two disks of a host differ in their zone or rack, and only one of them is in a domain that the N copies need, the host can hold two copies | Two machines with one name have the same labels | [Correct the labels](../docs/zones.md) that the status names |
 | A data disk that joined after a restore under release 0.3.0 asks for a salvage if it holds a blob that the index lacks, and deletes nothing until then | That release stored the same state on a disk that missed the salvage, where such a blob may be the only copy of an upload | Run `photostore finish-restore` |
 | Overwrites of small objects can fill a hard disk faster than it reclaims their space, and PUTs are then refused. With objects of 50 KB, a disk keeps up with 80 a second when it is 76% full, or with 20 on a file system without holes | Each erasure costs a seek, or several without holes, and compaction copies more the fuller the disk is | Use XFS or ext4, and keep such disks below about 75% full |
-| An empty data node on a file system without a free byte cannot record its progress | Only a node that has blobs keeps a reserve file | Give each data node its own file system |
