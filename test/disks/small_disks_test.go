@@ -74,10 +74,12 @@ func TestFullDisksTakeDeletesAfterTheRecoveryLogHasFilled(t *testing.T) {
 
 	cluster.Pause("data-3")
 	harness.WaitUntil(t, func() error {
-		for deleteAbsentKeys(t, bucket) == nil {
+		var err error
+		for err == nil {
+			err = deleteAbsentKeys(t, bucket)
 		}
 		if !cluster.GetStatus().IsLogFull {
-			return errors.New("the recovery log is not full")
+			return fmt.Errorf("the recovery log is not full after: %w", err)
 		}
 		return nil
 	})

@@ -45,7 +45,8 @@ func TestDeletesOfAbsentKeysStopGrowingAFullIndex(t *testing.T) {
 
 	f.setIndexFull(false)
 	for range 3 {
-		require.Equal(t, model.CodeConflict, getCode(f.commitKnowing(knownIndex, f.buildPut(bucket, formatKey(1))).Error))
+		latePut := f.commitKnowing(knownIndex, f.buildPut(bucket, formatKey(1)))
+		require.Equal(t, model.CodeConflict, getCode(latePut.Error))
 		f.advanceTime(testGrace, time.Second)
 	}
 	f.requireCommit(f.buildPut(bucket, formatKey(1)))
