@@ -58,7 +58,10 @@ type metaProcess struct {
 	status replica.GroupStatus
 	// proposedIndex receives the log index of the commit that is being proposed.
 	proposedIndex *model.LogIndex
-	createdGroup  uint64
+	// indexesByBatch has that receiver for each unanswered commit, by the address of its batch. A commit that waits for
+	// room in the recovery log is proposed after later ones have arrived.
+	indexesByBatch map[*byte]*model.LogIndex
+	createdGroup   uint64
 	// Only one of a restore and a snapshot transfer uses the staged directory.
 	isRestoring, isFetching bool
 	// logGrewAt is that of consensus.Node.

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"photostore/internal/cluster/indexcmd"
@@ -36,6 +38,7 @@ func (g groupMember) Fence(fence model.Fence) {
 
 func (g groupMember) ProposeInOrder(buildData func(uint64, time.Time) []byte, done replica.ProposalCallback) {
 	proposed := g.proposedIndex
+	g.proposedIndex = new(model.LogIndex)
 	g.core.Propose(buildData(g.getStatus().Term, g.logGrewAt), func(result []byte, index model.LogIndex, err error) {
 		*proposed = index
 		done(result, index, err)
@@ -49,7 +52,7 @@ func (m *metaProcess) getStatus() replica.GroupStatus {
 }
 
 func (m *metaProcess) startCommitCore() {
-	m.proposedIndex = new(model.LogIndex)
+	m.proposedIndex, m.indexesByBatch = new(model.LogIndex), map[*byte]*model.LogIndex{}
 	m.commits = commit.New(commit.Config{
 		Address: m.host.name, Member: groupMember{m}, Storage: m.storage, Index: m.index, Network: m.startLogCall,
 		ReadClock: m.readMonotonicClock, Random: m.random, Logger: m.newLogger(m.host.name), StampBatch: m.stampBatch,
@@ -110,14 +113,18 @@ func (m *metaProcess) stampBatch(term uint64, batch []byte, clientTime int64) ([
 		m.countPath(pathStampRefused)
 		return nil, err
 	}
+	m.proposedIndex = cmp.Or(m.indexesByBatch[&batch[0]], m.proposedIndex)
 	return indexcmd.AddStamp(batch, stamp), nil
 }
 
 // handleCommit only shows the oracle what the production core answers.
 func (m *metaProcess) handleCommit(request *wire.CommitRequest, respond func(*wire.CommitResponse, error)) {
 	proposed := new(model.LogIndex)
-	m.proposedIndex = proposed
+	request = new(*request)
+	request.Batch = slices.Clone(request.Batch)
+	m.indexesByBatch[&request.Batch[0]] = proposed
 	m.commits.Commit(request, func(response *wire.CommitResponse, err error) {
+		delete(m.indexesByBatch, &request.Batch[0])
 		if err == nil {
 			m.oracle.checkState(m, response.State)
 		}
