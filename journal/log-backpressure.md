@@ -24,7 +24,7 @@ Every answer of a log node has its allocated and used bytes. That replaces the k
 It counts allocated pages and not the limit, since another program may fill the disk at any time. A log node therefore keeps half of its used bytes and 4 MiB allocated ahead.
 A commit with room costs two atomic additions, and takes no lock. The others wait in order for up to 1.5 s.
 
-- The leader's maintenance stops at seven eighths. While a disk is full, one batch passes every 5 s, because collection needs the clock.
+- The leader's maintenance stops at seven eighths. While a disk is full, one batch passes every 5 s, because collection needs the clock. That ends at fifteen sixteenths of a file that cannot grow.
 - The leader's other commands, an operator's up to 4 KiB, and [the data nodes' reports](bugs/full-log-blocks-confirmations.md) never wait. A key can be revoked and a node added while the log is full.
 - A batch of any size passes alone while no segment is due, so no size waits for ever.
 - The smallest working file sets the pace. One on a full disk counts only if the write quorum needs it. It refuses frames, and later drops what a *stored* frame's segment covers in a record of its own.

@@ -24,6 +24,8 @@ import (
 const (
 	clientShare      = 0.75
 	maintenanceShare = 0.875
+	// reclaimShare of a file that cannot grow ends all maintenance, so that elections still find room.
+	reclaimShare = 0.9375
 	// admissionTimeout lets a client get the refusal before its own timeout.
 	admissionTimeout = 1500 * time.Millisecond
 	// maxOperatorBatchBytes excludes the bulk commands of an operator's tools from the remainder.
@@ -248,8 +250,17 @@ func (c *Core) GetTailUsage() (usage TailUsage) {
 // IsLogFull reports whether a client's batch of one page would have to wait.
 func (c *Core) IsLogFull() (isFull bool) {
 	const pageBytes = 4 << 10
-	c.runLocked(func() { isFull = !c.leadership.hasRoomForBatch(pageBytes, 0) })
+	c.runLocked(func() { isFull = !c.leadership.hasRoomForBatch(pageBytes, 0) || c.leadership.lacksQuorumForSpace() })
 	return isFull
+}
+
+// lacksQuorumForSpace needs no report, which a new leader does not get from a file that refuses its first frame.
+func (l *leadership) lacksQuorumForSpace() bool {
+	if l == nil {
+		return false
+	}
+	set := l.core.getLogNodes().Current
+	return slices.ContainsFunc(set.Nodes, l.sender.isFull) && !set.IsWriteQuorum(l.sender.isNotFailing)
 }
 
 // AdmitMaintenance reports whether the leader may propose a batch of its periodic commands.
@@ -263,7 +274,10 @@ func (c *Core) AdmitMaintenance() (isAdmitted bool) {
 		isAdmitted = c.leadership.hasRoom(
 			func(report tailReport) bool { return computeRoomBytes(report.space, maintenanceShare) > 0 })
 		now := c.config.ReadClock()
-		if isAdmitted || now.Sub(c.admission.reclaimedAt) < reclaimInterval {
+		if isAdmitted || now.Sub(c.admission.reclaimedAt) < reclaimInterval || !c.leadership.hasRoom(
+			func(report tailReport) bool {
+				return !report.space.IsDiskFull || computeRoomBytes(report.space, reclaimShare) > 0
+			}) {
 			return
 		}
 		for node := range c.config.Index.GetMap().Nodes() {

@@ -309,7 +309,7 @@ func (l *leadership) assessProblems() (problem, writeRefusal error) {
 	case l.search == nil || now.Sub(l.searchStartedAt) < coldStartTimeout:
 		return nil, errStarting
 	case l.progress.IsConfirmed:
-		problem = newWriteQuorumError(l.search.ListSilentNodes())
+		problem = newWriteQuorumError(l.search.ListSilentNodes(), nil)
 	case !c.holdsFrame(l.search.GetEnd()):
 		// That is no reason to fence yet: the frame may be of a history that was given up.
 		problem = newMissingEntriesError(l.search.ListSilentNodes())
@@ -354,8 +354,16 @@ func newMissingEntriesError(names []string) error {
 			"still names it", wire.MissingEntriesReason, len(names), formatNames(names))
 }
 
-func newWriteQuorumError(names []string) error {
-	return model.Errorf(model.CodeUnavailable,
-		"%s while %d log nodes are silent (%s); start them, or run 'photostore member confirm' if they are lost",
-		wire.WriteQuorumReason, len(names), formatNames(names))
+func newWriteQuorumError(silentNames, fullNames []string) error {
+	var causes []string
+	if len(fullNames) > 0 {
+		causes = append(causes, fmt.Sprintf("%d log nodes have a full disk (%s); free space there",
+			len(fullNames), formatNames(fullNames)))
+	}
+	if len(silentNames) > 0 || len(fullNames) == 0 {
+		causes = append(causes, fmt.Sprintf(
+			"%d log nodes are silent (%s); start them, or run 'photostore member confirm' if they are lost",
+			len(silentNames), formatNames(silentNames)))
+	}
+	return model.Errorf(model.CodeUnavailable, "%s while %s", wire.WriteQuorumReason, strings.Join(causes, "; also "))
 }

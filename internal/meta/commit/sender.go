@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
 )
 
@@ -104,6 +105,11 @@ func (s *sender) isAnswering(node recoverylog.Node) bool { return s.getPeer(node
 
 func (s *sender) isNotFailing(node recoverylog.Node) bool { return s.getPeer(node).failure == nil }
 
+// isFull reports whether the node has refused the last call for lack of space.
+func (s *sender) isFull(node recoverylog.Node) bool {
+	return model.CodeOf(s.getPeer(node).failure) == model.CodeDiskFull
+}
+
 // assessQuorum returns a problem if the nodes that may work contain no write quorum. If needsAnswers is set, it also
 // refuses writes until enough nodes have answered once.
 func (s *sender) assessQuorum(set recoverylog.NodeSet, needsAnswers bool) (problem, writeRefusal error) {
@@ -113,14 +119,17 @@ func (s *sender) assessQuorum(set recoverylog.NodeSet, needsAnswers bool) (probl
 		return peer.failure == nil && (peer.pendingCount == 0 || now.Sub(peer.silentSince) < silenceTimeout)
 	}
 	if !set.IsWriteQuorum(mayWork) {
-		var names []string
+		var silentNames, fullNames []string
 		for _, node := range set.Nodes {
-			if !mayWork(node) {
-				names = append(names, node.Name)
+			if s.isFull(node) {
+				fullNames = append(fullNames, node.Name)
+			} else if !mayWork(node) {
+				silentNames = append(silentNames, node.Name)
 			}
 		}
-		slices.Sort(names)
-		problem = newWriteQuorumError(names)
+		slices.Sort(silentNames)
+		slices.Sort(fullNames)
+		problem = newWriteQuorumError(silentNames, fullNames)
 		return problem, problem
 	} else if needsAnswers && !set.IsWriteQuorum(s.isAnswering) {
 		return nil, errStarting
