@@ -43,7 +43,7 @@ A node that was up at any time after the move knows of it. So the restore is wro
 | Excuse those that the map has as dead | Misses the usual case: the log moves to nodes that were dead when the map ended |
 | One domain of at least three, and one further node in nine | Chosen. It is the tolerance of a wide set of log nodes, in proportion, so 930 nodes restore without a zone and 103 other disks |
 
-One of two zones is never tolerated, even if it is a single rack, because [the log moves to it at once](bugs/lost-log-nodes-stop-changes.md).
+One of two zones is never tolerated, even if it is a single rack, because [the log moves to it at once](bugs/lost-log-nodes-stop-changes.md). Neither is [the majority of such a rack](bugs/old-disk-hides-a-move-to-one-rack.md).
 
 `--give-up-silent-nodes` overrides the refusal, and the result is not called exact. It [starts a new lineage](bugs/forced-restore-continues-its-lineage.md), but unlike `--accept-loss` it opens the cluster, because the log is probably whole.
 

@@ -143,7 +143,7 @@ func (l *leadership) startNoticeCalls() {
 func (c *Core) listUnheardNodes(hasAnswered func(model.DiskID) bool) (names []string) {
 	placementMap, isSilent := c.config.Index.GetMap(), func(disk model.DiskID) bool { return !hasAnswered(disk) }
 	if c.config.Index.GetState().Format < model.Format6 ||
-		!lognodes.IsNoticeQuorum(placementMap, c.getLogNodes().Current, isSilent) {
+		lognodes.IsSilenceToleratedByColdStart(placementMap, c.getLogNodes().Current, isSilent) {
 		return nil
 	}
 	for node := range placementMap.Nodes() {

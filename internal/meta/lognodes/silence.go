@@ -12,9 +12,56 @@ import (
 const nodesPerExtraFailure = 9
 
 // IsSilenceTolerated reports whether a restore proceeds without the nodes of placementMap that isSilent selects: fewer
-// than the replica count, or one of minDomainCount or more failure domains and a ninth of the nodes. If it is false
-// for some nodes, it is false for every superset of them.
+// than the replica count, or one of minDomainCount or more failure domains and a ninth of the nodes, unless they are
+// the majority of a zone that must serve alone. If it is false for some nodes, it is false for every superset of them.
 func IsSilenceTolerated(placementMap *ring.Map, isSilent func(model.DiskID) bool) bool {
+	return isWithinFailureBudget(placementMap, isSilent) && !isMajorityOfSingleRackZone(placementMap, isSilent)
+}
+
+// IsSilenceToleratedByColdStart is IsSilenceTolerated for a cold start, which has heard a seal quorum of set.
+func IsSilenceToleratedByColdStart(
+	placementMap *ring.Map, set recoverylog.NodeSet, isSilent func(model.DiskID) bool,
+) bool {
+	return !IsNoticeQuorum(placementMap, set, isSilent) && !isMajorityOfSingleRackZone(placementMap, isSilent)
+}
+
+// isMajorityOfSingleRackZone reports whether isSelected selects most of the nodes that are up in one of two zones, and
+// at least the replica count, and whether those that are up share one of minDomainCount or more racks.
+//
+// The log may have moved to that zone. Its nodes would pass as a tolerated rack as soon as one of them has answered,
+// although that one's disk may have been rolled back.
+func isMajorityOfSingleRackZone(placementMap *ring.Map, isSelected func(model.DiskID) bool) bool {
+	upNodes, racks := map[ring.DomainID][]*ring.Node{}, map[ring.DomainID]bool{}
+	for node := range placementMap.Nodes() {
+		if node.IsRemoved() {
+			continue
+		}
+		path := placementMap.GetDomainPath(node.ID)
+		nodes := upNodes[path[ring.LevelZone]]
+		if !node.Health.IsDown {
+			nodes = append(nodes, node)
+		}
+		upNodes[path[ring.LevelZone]], racks[path[ring.LevelRack]] = nodes, true
+	}
+	if _, hasUnknownZone := upNodes[ring.UnknownZone]; hasUnknownZone || len(upNodes) != 2 ||
+		len(racks) < minDomainCount {
+		return false
+	}
+	for _, nodes := range upNodes {
+		selectedCount, zoneRacks := 0, map[ring.DomainID]bool{}
+		for _, node := range nodes {
+			selectedCount += encodeFlag(isSelected(node.Disk))
+			zoneRacks[placementMap.GetDomainPath(node.ID)[ring.LevelRack]] = true
+		}
+		if len(zoneRacks) == 1 && selectedCount >= max(placementMap.GetReplicaCount(), len(nodes)/2+1) {
+			return true
+		}
+	}
+	return false
+}
+
+// isWithinFailureBudget is IsSilenceTolerated if no disk has been rolled back.
+func isWithinFailureBudget(placementMap *ring.Map, isSilent func(model.DiskID) bool) bool {
 	nodes := slices.DeleteFunc(slices.Collect(placementMap.Nodes()), (*ring.Node).IsRemoved)
 	silent := slices.DeleteFunc(slices.Clone(nodes), func(node *ring.Node) bool { return !isSilent(node.Disk) })
 	if len(silent) < placementMap.GetReplicaCount() {
@@ -79,5 +126,5 @@ func IsNoticeQuorum(placementMap *ring.Map, set recoverylog.NodeSet, isSelected 
 		memberCount += encodeFlag(counted[member.Disk])
 	}
 	return coversOneOfTwoZones(placementMap, isCounted) ||
-		(len(counted) > memberCount && !IsSilenceTolerated(placementMap, isCounted))
+		(len(counted) > memberCount && !isWithinFailureBudget(placementMap, isCounted))
 }
