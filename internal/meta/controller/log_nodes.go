@@ -108,7 +108,8 @@ func (c *Controller) chooseLogNodes(view View, fleet fleetReport) (_ recoverylog
 	isWorking := fleet.selectWorkingLogNodes(view.Map, placeholderIDs)
 	// Absent nodes keep their positions unless the log can leave them at once, since they may return before.
 	isAnyDisk := func(model.DiskID) bool { return true }
-	if !next.IsWriteQuorum(isWorking) && lognodes.IsNoticeQuorum(view.Map, current, isAnyDisk) {
+	if view.State.Format >= model.Format6 && !next.IsWriteQuorum(isWorking) &&
+		lognodes.IsNoticeQuorum(view.Map, current, isAnyDisk) {
 		isAbsent := func(candidate lognodes.Candidate) bool { return candidate.Fitness == lognodes.FitnessAbsent }
 		next = lognodes.Choose(slices.DeleteFunc(candidates, isAbsent), view.Map.GetTargetReplicaCount())
 	}

@@ -117,19 +117,28 @@ func TestAbandonedLogNodesAreReplacedByThoseThatWork(t *testing.T) {
 	require.Equal(t, 2, f.logChangeCount)
 }
 
-// Each of the twelve racks has one position, and the two that remain would be no write quorum.
-func TestAbsentLogNodesLoseTheirPositionsIfTheLogCanLeaveAtOnce(t *testing.T) {
+// newFleetWithoutTenRacks has one position for each of twelve racks, and the two that remain would be no write quorum.
+func newFleetWithoutTenRacks(t *testing.T, format model.Format) *fakeFleet {
 	registrations := newRackedRegistrations(18, 12)
 	for index := 12; index < len(registrations); index++ {
 		registrations[index].Rack = registrations[index%2].Rack
 	}
 	f := newFleet(t, 16, registrations)
-	f.view.Log = &controller.LogView{}
+	f.view.Log, f.view.State.Format = &controller.LogView{}, format
 	f.runFor(time.Second)
 	require.True(t, f.getStatus().LogNodes.IsWide)
 	f.stopNodes(3, 4, 5, 6, 7, 8, 9, 10, 11, 12)
 	f.runFor(10 * time.Second)
+	return f
+}
+
+func TestAbsentLogNodesLoseTheirPositionsIfTheLogCanLeaveAtOnce(t *testing.T) {
+	f := newFleetWithoutTenRacks(t, model.Format6)
 	require.ElementsMatch(t, []int{1, 2, 13, 14, 15, 16, 17, 18}, f.listLogNodes())
+}
+
+func TestAbsentLogNodesKeepTheirPositionsInFormat5(t *testing.T) {
+	require.Equal(t, 1, newFleetWithoutTenRacks(t, model.Format5).logChangeCount)
 }
 
 func TestFirstSetHasPositionsForTheNodesThatAreDown(t *testing.T) {
