@@ -70,6 +70,8 @@ type Config struct {
 	ScheduleTick func(delay time.Duration)
 	// RequestSegment, unless nil, is called when Core.GetTailUsage reaches wire.FillingShare. It does not block.
 	RequestSegment func()
+	// TransferLeadership, unless nil, starts a transfer to the voter at address. It does not block.
+	TransferLeadership func(address string)
 	// RecordCommit, unless nil, gets the times of a batch until it was applied, and from then until it was stored.
 	RecordCommit func(applyTime, storeTime time.Duration)
 	Random       *rand.Rand

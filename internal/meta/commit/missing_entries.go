@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"photostore/internal/cluster/model"
+	"photostore/internal/cluster/rpc"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus/replica"
 )
@@ -23,6 +24,8 @@ type entryFetch struct {
 	// lackingMembers have answered that their logs begin later too.
 	lackingMembers []string
 	entries        []model.LogEntry
+	// transferredAt is the time of the last call of Config.TransferLeadership.
+	transferredAt time.Time
 }
 
 // readEntries is Storage.ReadEntries for the logs of all members. It returns replica.ErrTruncated only once each of
@@ -59,6 +62,8 @@ func (l *leadership) readEntries(after model.EntryID, through model.LogIndex) ([
 			fetch.dueTimes[address] = c.config.ReadClock().Add(retryDelay)
 			isForeign := func(entry model.LogEntry) bool { return !c.holdsEntry(entry.ID, c.status.Witness.Index) }
 			switch {
+			case rpc.IsUnknownMethod(err):
+				l.transferToOldMember(fetch, address)
 			case err != nil:
 			case page.IsTruncated:
 				fetch.lackingMembers = append(fetch.lackingMembers, address)
@@ -68,6 +73,21 @@ func (l *leadership) readEntries(after model.EntryID, through model.LogIndex) ([
 		})
 	}
 	return nil, errFetchingEntries
+}
+
+// transferToOldMember lets the member at address store the entries, because release 0.5.0 cannot send them. That
+// release skips the entries that it lacks, so the newer members have silenceTimeout to send them first.
+func (l *leadership) transferToOldMember(fetch *entryFetch, address string) {
+	c, now := l.core, l.core.config.ReadClock()
+	if c.leadership != l || l.fetch != fetch || c.config.TransferLeadership == nil ||
+		!slices.Contains(c.status.Voters, address) ||
+		min(now.Sub(fetch.startedAt), now.Sub(fetch.transferredAt)) < silenceTimeout {
+		return
+	}
+	fetch.transferredAt = now
+	c.config.Logger.Warn("a member of an earlier release cannot send the next entries of the recovery log; "+
+		"transferring leadership to it", "address", address)
+	c.runAfterUnlock(func() { c.config.TransferLeadership(address) })
 }
 
 // listAwaitedMembers returns the other members that may hold the entries of l.fetch.

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/consensus/replica"
 	"photostore/test/knownbug"
 )
@@ -58,6 +60,28 @@ func TestLeaderWaitsForASilentMemberThatMayHoldItsMissingEntries(t *testing.T) {
 	require.NoError(t, *g.getLeader().lookUp("first"))
 
 	g.members[2].withholdsEntries = false
+	w.run(time.Second, g)
+	w.requireCommit(g, "second")
+	w.requireCompleteLog(g, 1)
+}
+
+func TestLeaderTransfersLeadershipToAMemberThatCannotSendEntries(t *testing.T) {
+	w, g := startLeaderWithoutEntries(t, 0)
+	config, oldMember := &g.getLeader().core.config, g.members[2]
+	network := config.Network
+	config.Network = func(call Call) {
+		if _, isFetch := call.Request.(*wire.ReadEntriesRequest); isFetch && call.Address == oldMember.address {
+			done := call.Done
+			call.Done = func(any, error) { done(nil, errors.New("the node does not serve the method")) }
+		}
+		network(call)
+	}
+	var targets []string
+	config.TransferLeadership = func(address string) { targets = append(targets, address) }
+	w.run(silenceTimeout, g)
+	require.Equal(t, []string{oldMember.address}, targets)
+
+	g.elect(oldMember)
 	w.run(time.Second, g)
 	w.requireCommit(g, "second")
 	w.requireCompleteLog(g, 1)

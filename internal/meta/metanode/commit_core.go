@@ -32,8 +32,9 @@ func (n *node) startCommitCore(address string, transport *rpc.Client, metrics pr
 		Address: address, Member: n.group, Storage: n.group.GetStorage(), Index: n.index,
 		Network: logclient.NewNetwork(ctx, transport), ReadClock: time.Now, StampBatch: n.stampBatch,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
-		ScheduleTick: func(delay time.Duration) { time.AfterFunc(delay, n.commits.Tick) },
-		RecordCommit: newCommitRecorder(metrics),
+		ScheduleTick:       func(delay time.Duration) { time.AfterFunc(delay, n.commits.Tick) },
+		RecordCommit:       newCommitRecorder(metrics),
+		TransferLeadership: func(address string) { go n.group.StartTransfer(address) },
 		RequestSegment: func() {
 			if keeper := n.keeper.Load(); keeper != nil {
 				keeper.RequestSegment()
