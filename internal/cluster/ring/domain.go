@@ -23,7 +23,8 @@ const (
 // String returns the level's name in the status and in flags.
 func (l Level) String() string { return [LevelCount]string{"zone", "rack", "host", "node"}[l] }
 
-// DomainID identifies a failure domain among those of one level in one map. It is the lowest ID of the domain's nodes.
+// DomainID identifies a failure domain among those of one level in one map. It is the lowest ID of the nodes that
+// state it.
 type DomainID model.NodeID
 
 // UnknownZone is the zone of a node that has none, and of every node while zones are not in effect.
@@ -34,7 +35,7 @@ const UnknownZone DomainID = 0
 //   - Labels are compared after FoldLabel.
 //   - A rack belongs to its zone, so rack names may repeat in different zones.
 //   - A host is its name, whatever its zone and rack: a wrong rack label on one disk does not make a second machine.
-//   - Two names are one host if they are stated on one machine. See mergeHostsOfMachines.
+//   - Two names are one host if they are stated on one machine, and a machine has one zone and rack. See listMachines.
 //   - A node without a host label is a host of its own. One without a rack label is in the rack of the first
 //     labelled node on its host, and a host without any is a rack of its own.
 type DomainPath [LevelCount]DomainID
@@ -65,6 +66,17 @@ func CountDomains(paths []DomainPath) (counts DomainCounts) {
 		counts[level] = max(len(seen), min(len(paths), 1))
 	}
 	return counts
+}
+
+// FindMostCommonRack returns the first of the paths at indexes whose rack has the most of them, and their number.
+func FindMostCommonRack(paths []DomainPath, indexes []int) (DomainPath, int) {
+	counts := map[DomainID]int{}
+	for _, index := range indexes {
+		counts[paths[index][LevelRack]]++
+	}
+	getCount := func(index int) int { return counts[paths[index][LevelRack]] }
+	best := slices.MaxFunc(indexes, func(a, b int) int { return getCount(a) - getCount(b) })
+	return paths[best], getCount(best)
 }
 
 // GetDomainPath returns the failure domains of a node of this map.
@@ -113,7 +125,11 @@ func (m *Map) computeDomainPaths() []DomainPath {
 			path[LevelZone] = findDomain(domainKey{level: LevelZone, label: FoldLabel(node.Zone)}, node)
 		}
 	}
-	m.mergeHostsOfMachines(paths)
+	machines, isSingleAddress := m.listMachines()
+	if !isSingleAddress {
+		mergeHostsOfMachines(paths, machines)
+		m.mergeHostsOfKernels(paths)
+	}
 	racksByHost := map[DomainID]string{}
 	for node := range m.Nodes() {
 		path := &paths[node.ID]
@@ -132,5 +148,6 @@ func (m *Map) computeDomainPaths() []DomainPath {
 		}
 		path[LevelRack] = findDomain(key, node)
 	}
+	resolveMachineConflicts(paths, machines)
 	return paths
 }

@@ -1,6 +1,10 @@
 package ring
 
-import "net"
+import (
+	"maps"
+	"net"
+	"slices"
+)
 
 // ParseMachineAddress returns a node's address without its port, or an empty string for a loopback address.
 func ParseMachineAddress(address string) string {
@@ -11,35 +15,57 @@ func ParseMachineAddress(address string) string {
 	return machine
 }
 
-// mergeHostsOfMachines gives one LevelHost domain to the hosts whose nodes have the same address and the same boot ID.
+// listMachines returns the groups of nodes that have the same address and the same boot ID.
 // The address alone may belong to a NAT or have been reused, and the boot ID alone to clones of a running machine.
-// A cluster at a single address may label its nodes as it likes.
-func (m *Map) mergeHostsOfMachines(paths []DomainPath) {
+// isSingleAddress means that the cluster has one address. It may label its nodes as it likes, and gets no groups.
+func (m *Map) listMachines() (machines [][]*Node, isSingleAddress bool) {
 	type machineID struct {
 		address string
 		bootID  uint64
 	}
-	addresses, firstNodes := map[string]bool{}, map[machineID]*Node{}
-	var pairs [][2]*Node
+	addresses, nodesByMachine := map[string]bool{}, map[machineID][]*Node{}
 	for node := range m.Nodes() {
 		machine := machineID{ParseMachineAddress(node.Address), node.BootID}
 		if machine.address == "" || node.IsRemoved() {
 			continue
 		}
 		addresses[machine.address] = true
-		if first := firstNodes[machine]; first == nil {
-			firstNodes[machine] = node
-		} else if machine.bootID != 0 {
-			pairs = append(pairs, [2]*Node{first, node})
+		if machine.bootID != 0 {
+			nodesByMachine[machine] = append(nodesByMachine[machine], node)
 		}
 	}
 	if len(addresses) == 1 {
-		return
+		return nil, true
 	}
-	for _, pair := range pairs {
-		mergeHosts(paths, pair[0], pair[1])
+	return slices.Collect(maps.Values(nodesByMachine)), false
+}
+
+// mergeHostsOfMachines gives one LevelHost domain to the hosts of each machine.
+func mergeHostsOfMachines(paths []DomainPath, machines [][]*Node) {
+	for _, nodes := range machines {
+		for _, node := range nodes[1:] {
+			mergeHosts(paths, nodes[0], node)
+		}
 	}
-	m.mergeHostsOfKernels(paths)
+}
+
+// resolveMachineConflicts moves the nodes of each machine into the zone and rack that most of them state. A machine is
+// in one rack, so the other labels are wrong. A node that has yet to state its zone holds nothing, and is left out.
+func resolveMachineConflicts(paths []DomainPath, machines [][]*Node) {
+	for _, nodes := range machines {
+		var indexes []int
+		for _, node := range nodes {
+			if !node.NeedsZone {
+				indexes = append(indexes, int(node.ID))
+			}
+		}
+		if len(indexes) > 1 {
+			machinePath, _ := FindMostCommonRack(paths, indexes)
+			for _, index := range indexes {
+				copy(paths[index][:LevelHost], machinePath[:])
+			}
+		}
+	}
 }
 
 // mergeHostsOfKernels also merges the hosts of one zone and rack label that share only a boot ID. They are the

@@ -73,3 +73,32 @@ func TestClonesOfAMachineStayApartIfTheKernelsAreFewerThanTheCopies(t *testing.T
 		require.NotEqual(t, first[ring.LevelHost], second[ring.LevelHost])
 	}
 }
+
+// Most machines have a conflict, so the planner alone would take the host names for those of separate machines.
+func TestMachineWhoseNodesStateTwoZonesOrRacksHoldsOneCopy(t *testing.T) {
+	t.Parallel()
+	for name, setLabels := range map[string]func(node *ring.Registration, domain string){
+		"zones and hosts": func(node *ring.Registration, domain string) { node.Zone, node.Host = domain, node.Name },
+		"zones":           func(node *ring.Registration, domain string) { node.Zone = domain },
+		"racks":           func(node *ring.Registration, domain string) { node.Rack = domain },
+	} {
+		registrations := ringtest.NewRegistrations(1, 6)
+		for index, domain := range []string{"a", "b", "b", "c", "a", "c"} {
+			node := &registrations[index]
+			node.Host, node.BootID = fmt.Sprint("store-", index/2), uint64(1+index/2)
+			node.Address = fmt.Sprintf("192.0.2.%d:%d", index/2, 7100+index)
+			setLabels(node, domain)
+		}
+		f := newFleet(t, partitionCount, registrations)
+		for partition := range f.view.Map.Partitions() {
+			bootIDs := map[uint64]bool{}
+			for _, owner := range partition.Owners {
+				bootIDs[f.view.Map.GetNode(owner.Node).BootID] = true
+			}
+			require.Len(t, bootIDs, 3, name)
+		}
+		status := f.getStatus()
+		require.Zero(t, status.Partitions.UnderSpread, name)
+		require.False(t, status.DomainLosses[0].IsTolerated, "the true %s are unknown", name)
+	}
+}

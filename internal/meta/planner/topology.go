@@ -60,7 +60,7 @@ func resolveHostConflicts(paths []ring.DomainPath, replicaCount int) []ring.Doma
 	}
 	resolved, labelled, conflictCount := slices.Clone(paths), slices.Clone(paths), 0
 	for _, indexes := range indexesByHost {
-		hostPath, agreeingCount := findMostCommonRack(paths, indexes)
+		hostPath, agreeingCount := ring.FindMostCommonRack(paths, indexes)
 		if agreeingCount == len(indexes) {
 			continue
 		}
@@ -82,17 +82,6 @@ func resolveHostConflicts(paths []ring.DomainPath, replicaCount int) []ring.Doma
 		}
 	}
 	return resolved
-}
-
-// findMostCommonRack returns the first of the paths at indexes whose rack has the most of them, and their number.
-func findMostCommonRack(paths []ring.DomainPath, indexes []int) (ring.DomainPath, int) {
-	counts := map[ring.DomainID]int{}
-	for _, index := range indexes {
-		counts[paths[index][ring.LevelRack]]++
-	}
-	getCount := func(index int) int { return counts[paths[index][ring.LevelRack]] }
-	best := slices.MaxFunc(indexes, func(a, b int) int { return getCount(a) - getCount(b) })
-	return paths[best], getCount(best)
 }
 
 // newReplicaTopology is newTopology for replicas. Since any one copy suffices, each of the widest domains gets one if
