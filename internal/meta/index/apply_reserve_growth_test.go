@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -9,13 +10,16 @@ import (
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
+	"photostore/internal/meta/index/rows"
 )
 
-// measureRowBytes returns the size of all keys and values.
+// measureRowBytes returns the size of all keys and values, except for the slots, whose number is fixed.
 func (f *fixture) measureRowBytes() (byteCount int) {
 	require.NoError(f, f.readView(func(v *view) {
 		for key, value := range v.ScanRange([]byte{0}, []byte{0xff}) {
-			byteCount += len(key) + len(value)
+			if !bytes.HasPrefix(key, rows.TableChange.EncodePrefix()) {
+				byteCount += len(key) + len(value)
+			}
 		}
 	}))
 	return byteCount
@@ -28,19 +32,18 @@ func TestDeletesOfAbsentKeysStopGrowingAFullIndex(t *testing.T) {
 	bucket := f.createBucket(model.Bucket{Name: "photos"})
 	versioned := f.createBucket(model.Bucket{Name: "versioned", Versioning: model.VersioningEnabled})
 	f.setIndexFull(true)
-	deleteKeys := func() {
+	deleteKeys := func(first int) {
 		f.commitMany(deleteCount, func(number int) indexcmd.Command {
-			return buildDelete(bucket, formatKey(number), model.LatestVersion)
+			return buildDelete(bucket, formatKey(first+number), model.LatestVersion)
 		})
 	}
-	// Markers take all but 100 KB of the shared budget. The first deletes take the rest, and fill their slots.
+	// Markers take all but 100 KB of the shared budget. The first deletes take the rest.
 	f.commitMany(3700, func(number int) indexcmd.Command {
 		return buildDelete(versioned, fmt.Sprintf("%01000d", number), model.LatestVersion)
 	})
-	deleteKeys()
-	f.advanceTime(testGrace, time.Second)
+	deleteKeys(deleteCount)
 	initialBytes, knownIndex := f.measureRowBytes(), f.GetState().Index
-	deleteKeys()
+	deleteKeys(0)
 	require.Less(t, f.measureRowBytes()-initialBytes, deleteCount)
 
 	f.setIndexFull(false)
