@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"photostore/internal/cluster/statusapi"
 )
@@ -49,6 +50,17 @@ func isUnreportedHolder(node statusapi.DataNodeStatus) bool {
 	return !node.IsUsageKnown && !hasFailed(node) && isHolder(node)
 }
 
+const deletesWorkSuffix = "; deletes work"
+
+// ApplyWriteRefusal follows Summarize. It replaces the claim that deletes work by refusal, the error with which the
+// leader now answers every commit, unless that is nil.
+func ApplyWriteRefusal(status *statusapi.Status, refusal error) {
+	cause, hasClaim := strings.CutSuffix(status.Clients.Writes.Reason, deletesWorkSuffix)
+	if hasClaim && refusal != nil {
+		status.Clients.Writes.Reason = fmt.Sprintf("%s, and %v", cause, refusal)
+	}
+}
+
 func assessClientService(status *statusapi.Status) statusapi.ClientService {
 	if status.Settings.IsClosed {
 		service := statusapi.Service{State: statusapi.ServiceRefused, Reason: "the restored cluster is closed"}
@@ -92,12 +104,12 @@ func assessClientService(status *statusapi.Status) statusapi.ClientService {
 	case status.Settings.IndexFull:
 		service.Writes = statusapi.Service{
 			State:  statusapi.ServiceRefused,
-			Reason: "a metadata disk is nearly full; deletes work",
+			Reason: "a metadata disk is nearly full" + deletesWorkSuffix,
 		}
 	case partitions.Writable == 0:
 		service.Writes = statusapi.Service{
 			State:  statusapi.ServiceRefused,
-			Reason: fmt.Sprintf("fewer than %d data nodes can store blobs; deletes work", status.ReplicaCount),
+			Reason: fmt.Sprintf("fewer than %d data nodes can store blobs", status.ReplicaCount) + deletesWorkSuffix,
 		}
 	}
 	return service

@@ -134,6 +134,7 @@ func (n *node) assembleStatus(runner *controller.Runner) *statusapi.Status {
 	status.IsRecoverable, status.HasRecoveryGap, status.LacksLogCopies = log.IsRecoverable, log.HasGap, log.LacksCopies
 	status.RefusedNodes = append(status.RefusedNodes, n.upgrades.ListRefusedNodes(status.DataNodes)...)
 	controller.Summarize(status)
+	controller.ApplyWriteRefusal(status, n.commits.CheckWriteQuorum())
 	status.Advice = append(status.Advice, adviseOnSlowMembers(status.MetaNodes)...)
 	status.Advice = append(status.Advice, n.adviseOnStaleCopies()...)
 	n.upgrades.AddToStatus(status)
