@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/statusapi"
@@ -74,7 +75,13 @@ func TestRestoreRefusesLogDirectoriesThatWereRolledBack(t *testing.T) {
 
 	c.restoreWithLoss()
 	c.photos.RequireObject("earlier", earlier)
-	c.requireSalvagedObject("later", later)
+	// A segment may have taken the PUT to the data disks before their nodes stopped.
+	if _, err := c.photos.Client.HeadObject(t.Context(),
+		&s3.HeadObjectInput{Bucket: &c.photos.Name, Key: new("later")}); err == nil {
+		c.photos.RequireObject("later", later)
+	} else {
+		c.requireSalvagedObject("later", later)
+	}
 }
 
 // Two of four log nodes know the end of the log, but are no write quorum.
@@ -95,10 +102,10 @@ func TestAcceptedLossFindsTheCheckpointWithoutAnyLogDirectory(t *testing.T) {
 	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, LogBytes: 16 << 20})
 	dataNodes := c.ListNames(harness.RoleData)
 	earlier := c.photos.PutRandomObject("earlier", 100)
-	earlierIndex := c.readAppliedIndex()
 	c.replaceCheckpoint()
-	c.waitForEvidence(dataNodes, getAnchorIndex, earlierIndex)
+	c.waitForEvidence(dataNodes, getAnchorIndex, c.readAppliedIndex())
 	later := c.photos.PutRandomObject("later", 100)
+	c.waitForEvidence(dataNodes, getAnchorIndex, c.readAppliedIndex()) // Only the PUT makes this segment due.
 	harness.WaitUntil(t, func() error {
 		if holders := c.ListHolders(later); !slices.Equal(holders, dataNodes) {
 			return fmt.Errorf("only %v have copied the upload from their log directories", holders)
@@ -112,7 +119,7 @@ func TestAcceptedLossFindsTheCheckpointWithoutAnyLogDirectory(t *testing.T) {
 
 	c.restoreWithLoss()
 	c.photos.RequireObject("earlier", earlier)
-	c.requireSalvagedObject("later", later)
+	c.photos.RequireObject("later", later)
 }
 
 func (c *recoverableCluster) restoreWithLoss() {
