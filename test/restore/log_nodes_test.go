@@ -102,10 +102,13 @@ func TestAcceptedLossFindsTheCheckpointWithoutAnyLogDirectory(t *testing.T) {
 	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, LogBytes: 16 << 20})
 	dataNodes := c.ListNames(harness.RoleData)
 	earlier := c.photos.PutRandomObject("earlier", 100)
+	earlierIndex := c.readAppliedIndex()
 	c.replaceCheckpoint()
-	c.waitForEvidence(dataNodes, getAnchorIndex, c.readAppliedIndex())
+	c.waitForEvidence(dataNodes, getAnchorIndex, earlierIndex)
 	later := c.photos.PutRandomObject("later", 100)
-	c.waitForEvidence(dataNodes, getAnchorIndex, c.readAppliedIndex()) // Only the PUT makes this segment due.
+	laterIndex := c.readAppliedIndex()
+	c.photos.PutRandomObject("last", 100) // Nothing else makes a segment due that passes laterIndex.
+	c.waitForEvidence(dataNodes, getAnchorIndex, laterIndex)
 	harness.WaitUntil(t, func() error {
 		if holders := c.ListHolders(later); !slices.Equal(holders, dataNodes) {
 			return fmt.Errorf("only %v have copied the upload from their log directories", holders)
