@@ -26,7 +26,6 @@ var scenarios = []struct {
 }{
 	{name: "data_node_secret_controls_cluster"},
 	{name: "index_has_readable_secrets"},
-	{name: "lost_ssds_lose_recent_changes"},
 	{name: "reconnect_storm_starves_members", runsAlone: true},
 	{name: "restart_after_loss_of_zone"},
 	{name: "slow_zone_delays_uploads", runsAlone: true},
