@@ -50,7 +50,7 @@ func deleteAbsentKeys(t *testing.T, bucket *harness.Bucket) error {
 	return err
 }
 
-// The entries of the outage exceed the 3 MiB that a full disk keeps free.
+// The entries of the outage exceed the 2 MiB that a full disk keeps free.
 func TestFullDisksTakeDeletesAfterTheRecoveryLogHasFilled(t *testing.T) {
 	t.Parallel()
 	skipUnlessMountsWork(t)
@@ -60,14 +60,17 @@ func TestFullDisksTakeDeletesAfterTheRecoveryLogHasFilled(t *testing.T) {
 	bucket, objectCount := cluster.CreateBucket("photos"), 0
 	for _, name := range []string{"data-1", "data-2", "data-3"} {
 		cluster.Kill(name)
-		startOnSmallDisk(cluster, name, 60<<20, "")
+		startOnSmallDisk(cluster, name, 40<<20, "")
 	}
 	harness.WaitUntil(t, func() error {
 		for bucket.PutObject(t.Context(), fmt.Sprint(objectCount), make([]byte, 200_000)) == nil {
 			objectCount++
 		}
-		if count := cluster.GetStatus().Partitions.Writable; count > 0 || objectCount < 200 {
-			return fmt.Errorf("%d partitions are writable after %d uploads", count, objectCount)
+		// A disk can count as full too early while its upload log has a backlog.
+		for _, node := range cluster.GetStatus().DataNodes {
+			if objectCount < 160 || node.FreeBytes > 2<<20 || node.UploadLog == nil || node.UploadLog.BacklogBytes > 0 {
+				return fmt.Errorf("%s has %d bytes free after %d uploads", node.Name, node.FreeBytes, objectCount)
+			}
 		}
 		return nil
 	})
