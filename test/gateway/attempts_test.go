@@ -18,6 +18,7 @@ import (
 
 	"photostore/internal/cluster/indexquery"
 	"photostore/internal/cluster/metaclient"
+	gatewayproxy "photostore/internal/gateway/proxy"
 	"photostore/test/harness"
 )
 
@@ -27,6 +28,7 @@ func TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient(t *testing.T) 
 	cluster := harness.StartCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, GatewayCount: 2})
 	bucket, layout := cluster.CreateBucket("photos"), cluster.GetLayout()
 	accessKey := aws.Credentials{AccessKeyID: layout.AccessKeyID, SecretAccessKey: layout.SecretAccessKey}
+	isBehindProxy := true
 	sendRequest := func(gateway, method, key, clientAddress string, signedAt time.Time, body io.Reader) int {
 		url := "http://" + cluster.GetNode(gateway).Address + "/" + bucket.Name + "/" + key
 		request, err := http.NewRequestWithContext(t.Context(), method, url, body)
@@ -38,6 +40,9 @@ func TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient(t *testing.T) 
 		require.NoError(t,
 			v4.NewSigner().SignHTTP(t.Context(), accessKey, request, "UNSIGNED-PAYLOAD", "s3", "us-east-1", signedAt))
 		request.Header.Set("X-Forwarded-For", clientAddress)
+		if isBehindProxy {
+			request.Header.Set(gatewayproxy.ClientLinkHeader, "0s 0s")
+		}
 		return sendForStatus(t, request)
 	}
 	const client, otherClient = "192.0.2.1", "192.0.2.2"
@@ -61,6 +66,17 @@ func TestRequestThatWasDelayedOnItsWayUndoesNoLaterOneOfItsClient(t *testing.T) 
 		require.Equal(t, test.expectedStatus, status, key)
 	}
 	require.Equal(t, http.StatusNotFound, sendRequest("gateway-1", http.MethodHead, "delayed", client, now, nil))
+
+	// A client's own X-Forwarded-For does not make it two clients.
+	isBehindProxy = false
+	for key, addresses := range map[string][2]string{
+		"forged-put": {"", client}, "forged-delete": {client, ""}, "forged-both": {client, otherClient},
+	} {
+		require.Equal(t, http.StatusNoContent, sendRequest("gateway-1", http.MethodDelete, key, addresses[0], now, nil))
+		require.Equal(t, http.StatusServiceUnavailable, sendRequest(
+			"gateway-2", http.MethodPut, key, addresses[1], now.Add(-3*time.Second), strings.NewReader("photo")), key)
+	}
+	isBehindProxy = true
 
 	// A client that numbers no attempts signs its retry one second later, and another client deletes the key.
 	sendPut := func(signedAt time.Time) int {

@@ -28,6 +28,9 @@ func IsOnTime(lag time.Duration) bool { return lag >= 0 && lag < maxPromptLag }
 type Signing struct {
 	// Signer is a hash of the access key and the client's address.
 	Signer uint64
+	// PeerSigner, unless zero, is such a hash of the connection's address, if the client may have invented its own.
+	// The request then counts as one of both clients.
+	PeerSigner uint64
 	// SignedAt is on the client's clock. It is zero for a presigned or anonymous request.
 	SignedAt time.Time
 	// Call, unless zero, is a hash that only the attempts of one SDK call share. AttemptNumber counts them from 1.
@@ -74,13 +77,13 @@ func (c *Core) describeAttempt(command *indexcmd.Command, pending *Proposal, kno
 		alias = arrivals.ComputeBucketAlias(pending.timing.BucketName)
 		changedScopes = arrivals.AppendChangedScopes(changedScopes[:0], command, alias)
 	}
-	attempt.Scopes = restrictScopes(changedScopes, signing.Signer)
+	attempt.Scopes = restrictScopes(changedScopes, signing)
 	attempt.Fingerprint = computeFingerprint(pending.command, known.Format)
 	if attempt.Lateness = lateness; lateness != nil {
 		// The changes before model.Format6 are recorded under the bucket's ID.
 		scopes := append(pending.listOverwrittenScopes(alias), pending.listOverwrittenScopes(arrivals.NoAlias)...)
 		slices.Sort(scopes)
-		lateness.Scopes = restrictScopes(slices.Compact(scopes), signing.Signer)
+		lateness.Scopes = restrictScopes(slices.Compact(scopes), signing)
 		if former := computeFingerprint(pending.command, model.Format5); former != attempt.Fingerprint {
 			command.FormerFingerprint = former
 		}
@@ -121,10 +124,13 @@ func (c *Core) measureLateness(pending *Proposal, known *indexquery.State) (*ind
 	return lateness, &indexcmd.SlowBody{StartIndex: startIndex, IsHeaderOnTime: isHeaderOnTime}
 }
 
-func restrictScopes(scopes []arrivals.Scope, signer uint64) []uint64 {
-	restricted := make([]uint64, len(scopes))
-	for index, scope := range scopes {
-		restricted[index] = uint64(scope) ^ signer
+func restrictScopes(scopes []arrivals.Scope, signing Signing) []uint64 {
+	restricted := make([]uint64, 0, len(scopes))
+	for _, scope := range scopes {
+		restricted = append(restricted, uint64(scope)^signing.Signer)
+		if signing.PeerSigner != 0 {
+			restricted = append(restricted, uint64(scope)^signing.PeerSigner)
+		}
 	}
 	return restricted
 }

@@ -22,9 +22,12 @@ func (r *request) attachSigning() {
 	if !r.isMutation() || r.signature.IsPresigned {
 		return
 	}
+	host := r.handler.trustedProxies.identifyHost(r.Request)
 	signing := metaclient.Signing{
-		Signer:   xxhash.Sum64String(r.signature.AccessKeyID + " " + r.handler.trustedProxies.identifyHost(r.Request)),
-		SignedAt: r.signature.GetSigningTime(),
+		Signer: xxhash.Sum64String(r.signature.AccessKeyID + " " + host), SignedAt: r.signature.GetSigningTime(),
+	}
+	if peer := r.handler.trustedProxies.findUnverifiedPeer(r.Request); peer != "" && peer != host {
+		signing.PeerSigner = xxhash.Sum64String(r.signature.AccessKeyID + " " + peer)
 	}
 	invocationID, attemptHeader := r.getHeader("Amz-Sdk-Invocation-Id"), r.getHeader("Amz-Sdk-Request")
 	if number := parseAttemptNumber(attemptHeader, "attempt="); number != 0 && invocationID != "" {

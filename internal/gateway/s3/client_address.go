@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+
+	"photostore/internal/gateway/proxy"
 )
 
 // maxLoggedAddressesSize bounds X-Forwarded-For, which every line of DeleteObjects repeats.
@@ -36,6 +38,16 @@ func (l proxyList) identifyHost(request *http.Request) string {
 	firstHop, _, _ := strings.Cut(request.Header.Get("X-Forwarded-For"), ",")
 	peer, _, _ := net.SplitHostPort(request.RemoteAddr)
 	return cmp.Or(strings.TrimSpace(firstHop), peer)
+}
+
+// findUnverifiedPeer returns the address of the connection if identifyHost may have taken a client's own header, and
+// otherwise "". The shipped proxy configurations, which have headers of their own, replace X-Forwarded-For.
+func (l proxyList) findUnverifiedPeer(request *http.Request) string {
+	if len(l) > 0 || request.Header[proxy.ClientLinkHeader] != nil || request.Header[proxy.ConfirmUploadHeader] != nil {
+		return ""
+	}
+	peer, _, _ := net.SplitHostPort(request.RemoteAddr)
+	return peer
 }
 
 // findClient returns the nearest sender of request that is not a trusted proxy, and whether it has used TLS. Each proxy
