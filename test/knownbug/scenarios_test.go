@@ -25,7 +25,9 @@ var scenarios = []struct {
 	runsAlone bool
 }{
 	{name: "data_node_secret_controls_cluster"},
+	{name: "fast_client_clock_revives_object"},
 	{name: "index_has_readable_secrets"},
+	{name: "on_time_retransmission_behind_proxy"},
 	{name: "reconnect_storm_starves_members", runsAlone: true},
 	{name: "restart_after_loss_of_zone"},
 	{name: "slow_zone_delays_uploads", runsAlone: true},
