@@ -27,6 +27,6 @@ After the last intact segment, the restore follows the frames forwards until one
 
 **Rejected.** Eight more references in each frame's header would add 560 bytes to every commit, and pass only nine lost segments.
 
-**What remains.** A node looks for a new segment once a second, and each look yields two. Its list therefore omits some if more than two segments are written in a second. A run of lost segments that no list and no intact segment passes hides some earlier ones.
+**What remains.** A node looks for a new segment once a second, and each look yields two. Its list therefore omits some if more than two segments are written in a second. A run of lost segments that no list and no intact segment passes hides some earlier ones. `TestKnownBugFrequentSegmentsAreMissingFromTheList` shows this.
 
 **Tests.** `TestAcceptedLossKeepsTheSegmentsBeforeALostOne`, `TestAcceptedLossKeepsTheSegmentsBeforeTheNewestLostOnes`, `TestAcceptedLossKeepsTheFramesBeforeALostOne`, `TestWalkFindsTheSegmentsBeforeTheFirstLostOne` and `TestKnownSegmentsLeadPastAnyRunOfLostSegments`.

@@ -1,6 +1,7 @@
 package logchain
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
+	"photostore/test/knownbug"
 )
 
 // buildSegments returns the segments that end at the entries 1 to count, by that index. The leader changes before the
@@ -71,6 +73,29 @@ func TestKnownSegmentsLeadPastAnyRunOfLostSegments(t *testing.T) {
 			require.Len(t, found, int(firstLost-1), "segments %d to %d are lost", firstLost, lastLost)
 		}
 	}
+}
+
+// A log node looks at its newest frame once a second, and three segments are written in each second.
+func TestKnownBugFrequentSegmentsAreMissingFromTheList(t *testing.T) {
+	const segmentCount, firstLost = 30, 8
+	segments, newest := buildSegments(segmentCount, 20)
+	var known recoverylog.SegmentList
+	for index := uint64(3); index <= segmentCount; index += 3 {
+		seen := recoverylog.SegmentRef{Last: segments[index].Last, Header: new(segments[index].SegmentHeader)}
+		known, _ = known.AddFrame(&recoverylog.FrameHeader{NewestSegment: seen})
+	}
+	found, err := listSegments(newest, 0, true, known.Segments, func(ref recoverylog.SegmentRef) (Segment, error) {
+		if ref.Last.Index >= firstLost {
+			return Segment{}, ErrGap
+		}
+		return segments[ref.Last.Index], nil
+	})
+	require.ErrorIs(t, err, ErrGap)
+	var violation error
+	if len(found) != firstLost-1 {
+		violation = fmt.Errorf("the walk has found %d of %d intact segments", len(found), firstLost-1)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestForwardTraceEndsAtAGapOrAFork(t *testing.T) {
