@@ -31,7 +31,7 @@ func startClusterWithoutZone(t *testing.T, racks ...string) *recoverableCluster 
 	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: len(racks), Arguments: arguments})
 	c.WaitForLogNodes(len(racks))
 	c.makeChanges("earlier")
-	c.Kill("data-1", "data-2", "data-3")
+	c.Kill(nodesOfZoneA...)
 	return c
 }
 
@@ -39,9 +39,22 @@ func (c *recoverableCluster) putObject(ctx context.Context) error {
 	return c.photos.PutObject(ctx, "photo", []byte("content"))
 }
 
+// waitForProgress waits for check, and requires that it has passed before the repair delay of each of stoppedNames.
+func (c *recoverableCluster) waitForProgress(stoppedNames []string, check func() error) {
+	harness.WaitUntil(c.t, check)
+	for _, name := range stoppedNames {
+		c.WaitForState(name, "down") // The state of a stopped node never returns from "dead".
+	}
+}
+
+var (
+	firstTwoNodes = []string{"data-1", "data-2"}
+	nodesOfZoneA  = []string{"data-1", "data-2", "data-3"}
+)
+
 func TestUploadsContinueInAZoneWithTwoRacks(t *testing.T) {
 	c := startClusterWithoutZone(t, "r1", "r1", "r2", "r1", "r1", "r2")
-	harness.WaitUntil(t, func() error { return c.putObject(t.Context()) })
+	c.waitForProgress(nodesOfZoneA, func() error { return c.putObject(t.Context()) })
 }
 
 // requireMoveIsNoticed loses the metadata disks after the log has left the stopped data nodes in former. A restore must
@@ -64,8 +77,8 @@ func (c *recoverableCluster) requireMoveIsNoticed(former []string) {
 // The log nodes' failure domains are racks, and a write quorum needs two of those.
 func TestUploadsContinueInAZoneWithOneRack(t *testing.T) {
 	c := startClusterWithoutZone(t, "r1", "r1", "r2", "r1", "r1", "r1")
-	harness.WaitUntil(t, func() error { return c.putObject(t.Context()) })
-	c.requireMoveIsNoticed([]string{"data-1", "data-2", "data-3"})
+	c.waitForProgress(nodesOfZoneA, func() error { return c.putObject(t.Context()) })
+	c.requireMoveIsNoticed(nodesOfZoneA)
 }
 
 func TestChangesContinueAfterTheLossOfEveryLogNode(t *testing.T) {
@@ -74,26 +87,63 @@ func TestChangesContinueAfterTheLossOfEveryLogNode(t *testing.T) {
 	c.WaitUntilSettled()
 	harness.WaitUntil(t, func() error { return c.photos.PutObject(t.Context(), "photo", nil) })
 	c.commitChange()
-	status := c.GetStatus()
-	var logNodes []string
-	for _, node := range status.LogNodes.Nodes {
-		logNodes = append(logNodes, node.Name)
-	}
-	c.Kill(append(logNodes, status.Leader)...)
-	c.commitChange()
-	c.Start(status.Leader)
+	logNodes, leader := c.listLogNodeNames(), c.GetStatus().Leader
+	c.Kill(append(logNodes, leader)...)
+	c.waitForProgress(logNodes, func() error { return c.photos.DeleteObject(t.Context(), "photo") })
+	c.Start(leader)
 	c.requireMoveIsNoticed(logNodes)
 }
 
-// waitForReads returns once the object "photo" can be read and listed.
-func (c *recoverableCluster) waitForReads(content []byte) {
+func TestChangesContinueOnTwoOfSixNodesWithOneReplica(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 3, DataNodeCount: 6, ReplicaCount: 1})
+	c.WaitForLogNodes(4)
+	c.WaitUntilSettled()
+	c.commitChange()
+	c.waitForLaterFrame()
+	logNodes := c.listLogNodeNames()
+	c.Kill(logNodes...)
+	c.waitForProgress(logNodes, func() error { return c.photos.DeleteObject(t.Context(), "photo") })
+}
+
+func (c *recoverableCluster) listLogNodeNames() (names []string) {
+	for _, node := range c.GetStatus().LogNodes.Nodes {
+		names = append(names, node.Name)
+	}
+	return names
+}
+
+// waitForLaterFrame returns once the idle cluster has stored a frame after those of the acknowledged changes.
+func (c *recoverableCluster) waitForLaterFrame() {
+	acknowledgedIndex := c.readStoredIndex()
 	harness.WaitUntil(c.t, func() error {
+		if c.readStoredIndex() <= acknowledgedIndex {
+			return fmt.Errorf("no frame follows entry %d", acknowledgedIndex)
+		}
+		return nil
+	})
+}
+
+// waitForReads returns once the object "photo" can be read and listed without firstTwoNodes.
+func (c *recoverableCluster) waitForReads(content []byte) {
+	c.waitForProgress(firstTwoNodes, func() error {
 		_, headErr := c.photos.Client.HeadObject(c.t.Context(),
 			&s3.HeadObjectInput{Bucket: &c.photos.Name, Key: new("photo")})
 		_, listErr := c.photos.Client.ListObjectsV2(c.t.Context(), &s3.ListObjectsV2Input{Bucket: &c.photos.Name})
 		return errors.Join(headErr, listErr)
 	})
 	c.photos.RequireObject("photo", content)
+}
+
+// rclone sends such a CreateBucket before an upload. It is applied if it arrives before the leader misses the nodes.
+func TestReadsContinueBesideACreateBucketWithoutAWriteQuorum(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 3, DataNodeCount: 3})
+	other := c.CreateVersionedBucket("other")
+	content := c.photos.PutRandomObject("photo", 100)
+	c.Pause(firstTwoNodes...)
+	_, err := other.Client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &other.Name})
+	t.Log("CreateBucket:", err)
+	c.waitForReads(content)
+	c.Resume(firstTwoNodes...)
 }
 
 // The admin command is applied although the log nodes cannot store it.
@@ -125,8 +175,9 @@ func TestReadsContinueAfterARestoreWithoutAWriteQuorum(t *testing.T) {
 	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 3, DataNodeCount: 4})
 	c.WaitForLogNodes(4)
 	content := c.photos.PutRandomObject("photo", 100)
-	c.Run("background", "pause") // Its frame shows that the changes of the bucket are stored.
-	c.Kill("data-1", "data-2")
+	c.waitForLaterFrame()
+	c.Kill(firstTwoNodes...)
+	c.waitForReads(content)
 	c.WipeMetadata()
 	c.Run("restore")
 	c.waitForReads(content)
