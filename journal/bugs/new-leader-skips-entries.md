@@ -12,13 +12,16 @@ The test on real processes depended on that timeout too. A member with a nearly 
 **Fix.** The leader fetches the entries from the other members, by a call that does not wait until they are stored. It skips them only once every member has answered that it lacks them.
 No member truncates or erases its log beyond the stored index. The transfer of leadership and its timeout are gone.
 
-**Cost.** If only a silent member may hold the entries, changes get 503 until it answers or is removed, and the error names it. A pass of erasure does not count while the member cannot tell that its entries are stored.
+**Cost.** If only a silent member may hold the entries, changes and reads get 503 until it answers or is removed, and the error names it. A pass of erasure does not count while the member cannot tell that its entries are stored.
 
 **Regression.** An independent test of that fix found that a leader waited without end for running members of release 0.5.0, which lack the call.
 The leader now transfers leadership to such a member if no other has sent the entries within 2.5 s. That member stores them, or skips them if it lacks them too, as its release always did. `TestLeaderTransfersLeadershipToAMemberThatCannotSendEntries` shows this.
 
 **What remains.** If every member gets an empty disk and a snapshot during one outage of the log nodes, none has the entries. The leader skips them, [the audit](../recoverability-audit.md) shows the gap, and a checkpoint closes it.
 A snapshot would have to carry the unstored entries. `TestKnownBugReplacementOfEveryMemberLeavesAGap` shows this.
+
+Reads wait with the changes, because a snapshot does not say which keys its unstored entries have changed. An independent test found that, and `TestKnownBugSilentMemberWithUnstoredEntriesBlocksReads` shows it.
+The same addition to the snapshot would fix it, and has not been tried. The fetch stays, because the gap that it prevents loses acknowledged changes, and `member remove` ends the wait.
 
 **Rejected.** The audit alone leaves the gap open while no partition takes a segment, as with two of three data nodes, although deletes are acknowledged then.
 

@@ -15,4 +15,7 @@ Zone a returned, with one node of zone b on disks from before the failure. `rest
 
 **What remains.** Old disks can still hide a move if all other nodes that know of it are few enough to be tolerated. The search then gets the same answers as after the plain loss of those nodes.
 
+A node with a new tail file counts as heard too, although it has lost its notice. Its data disk has a witness of the move only some seconds later. `TestKnownBugNewTailFilesHideAnEarlyMove` shows the result of a power loss in between.
+Counting each such node as silent would refuse restores after any earlier replacement of an SSD, because the node does not say when it lost its file.
+
 **Test.** `TestSearchWaitsForTheMajorityOfAZoneWithOneRack`.

@@ -22,10 +22,11 @@ var noChanges = new(quorumread.ChangeTable)
 
 // abstractEntry is a committed entry, and the state after it.
 type abstractEntry struct {
-	id       model.EntryID
-	parent   *abstractEntry
-	history  model.History
-	logNodes indexcmd.LogNodes
+	id         model.EntryID
+	parent     *abstractEntry
+	history    model.History
+	logNodes   indexcmd.LogNodes
+	placements indexcmd.RecentPlacements
 }
 
 // addEntry changes the log nodes unless next is nil.
@@ -35,6 +36,7 @@ func (p *logProtocol) addEntry(parent *abstractEntry, term uint64, next *indexcm
 	if next != nil {
 		entry.logNodes = parent.logNodes.BuildSuccessor(next, model.LogIndex(id.Index))
 	}
+	entry.placements = parent.placements.RecordEntry(model.LogIndex(id.Index), p.placementMap, &entry.logNodes)
 	p.entries = append(p.entries, entry)
 	return entry
 }
@@ -138,6 +140,8 @@ func (g *abstractGroup) GetState() indexquery.State {
 func (g *abstractGroup) GetLogNodes() (*indexcmd.LogNodes, model.LogIndex) {
 	return &g.last.logNodes, model.LogIndex(g.last.id.Index)
 }
+
+func (g *abstractGroup) ListRecentPlacements() indexcmd.RecentPlacements { return g.last.placements }
 
 func (g *abstractGroup) GetMap() *ring.Map           { return g.placementMap }
 func (*abstractGroup) GetSettings() model.Settings   { return model.Settings{} }

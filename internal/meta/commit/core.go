@@ -51,6 +51,7 @@ type Index interface {
 	GetMap() *ring.Map
 	GetSettings() model.Settings
 	GetLogNodes() (*indexcmd.LogNodes, model.LogIndex)
+	ListRecentPlacements() indexcmd.RecentPlacements
 	GetNewestSegment(previous model.LogIndex) recoverylog.SegmentRef
 	ListDataKeys() []model.DataKey
 	ListEffects(model.Proposal) []indexcmd.Effect

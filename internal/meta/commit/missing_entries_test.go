@@ -109,3 +109,12 @@ func TestKnownBugReplacementOfEveryMemberLeavesAGap(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+// The snapshot does not say which keys its unstored entries have changed.
+func TestKnownBugSilentMemberWithUnstoredEntriesBlocksReads(t *testing.T) {
+	w, g := startLeaderWithoutEntries(t, 0)
+	leader := g.getLeader()
+	leader.changes.RecordGlobalChange(leader.core.config.Storage.(truncatedStorage).snapshotIndex)
+	w.run(time.Minute, g)
+	knownbug.ExpectFailure(t, *leader.lookUp("first"))
+}

@@ -7,7 +7,6 @@ import (
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
-	"photostore/internal/cluster/ring"
 	"photostore/internal/meta/lognodes"
 )
 
@@ -22,37 +21,34 @@ const (
 	maxPlacementCount = 256
 )
 
-// placement is what a search knows of the data nodes if its index ends at index, or before the next placement.
-type placement struct {
-	index        model.LogIndex
-	placementMap *ring.Map
-	logNodes     *indexcmd.LogNodes
-}
-
 // placementHistory has the placements of every index that a search may use without noticing a loss. A restore uses that
 // of the frame before the last, and a group whose disks were rolled back that of any later entry.
 type placementHistory struct {
-	placements []placement
+	placements []indexcmd.Placement
 	// previousStoredIndex is the value that storedIndex had before its last change.
 	storedIndex, previousStoredIndex model.LogIndex
 }
 
 // recordPlacement runs on every member, because the failure of the log nodes may take the leader too.
 func (c *Core) recordPlacement() {
-	h, placementMap := &c.placementHistory, c.config.Index.GetMap()
-	logNodes, appliedIndex := c.config.Index.GetLogNodes()
-	if placementMap == nil {
+	h, recent := &c.placementHistory, c.config.Index.ListRecentPlacements()
+	_, appliedIndex := c.config.Index.GetLogNodes()
+	if len(recent) == 0 {
 		return
 	}
-	if last := len(h.placements) - 1; last < 0 || h.placements[last].placementMap != placementMap ||
-		h.placements[last].logNodes.ChangedAt != logNodes.ChangedAt {
-		h.placements = append(h.placements, placement{appliedIndex, placementMap, logNodes})
+	if last := len(h.placements) - 1; last >= 0 && h.placements[last].Index < recent[0].Index {
+		h.placements = nil // A snapshot or a long run of changes may have hidden some.
+	}
+	for _, next := range recent {
+		if last := len(h.placements) - 1; last < 0 || h.placements[last].Index < next.Index {
+			h.placements = append(h.placements, next)
+		}
 	}
 	if storedIndex := min(c.GetStoredIndex(), appliedIndex); storedIndex != h.storedIndex {
 		h.previousStoredIndex, h.storedIndex = min(h.storedIndex, storedIndex), storedIndex
 	}
 	for len(h.placements) > maxPlacementCount ||
-		(len(h.placements) > 1 && h.placements[1].index <= h.previousStoredIndex) {
+		(len(h.placements) > 1 && h.placements[1].Index <= h.previousStoredIndex) {
 		h.placements = slices.Delete(h.placements, 0, 1)
 	}
 }
@@ -60,11 +56,11 @@ func (c *Core) recordPlacement() {
 // isNoticeQuorum is lognodes.IsNoticeQuorum for every placement before changeIndex. It is false in a process that has
 // started too late to know them.
 func (h *placementHistory) isNoticeQuorum(changeIndex model.LogIndex, isSelected func(model.DiskID) bool) bool {
-	isInsufficient := func(known placement) bool {
-		return known.logNodes.ChangedAt < changeIndex &&
-			!lognodes.IsNoticeQuorum(known.placementMap, known.logNodes.Current, isSelected)
+	isInsufficient := func(known indexcmd.Placement) bool {
+		return known.LogNodes.ChangedAt < changeIndex &&
+			!lognodes.IsNoticeQuorum(known.Map, known.LogNodes.Current, isSelected)
 	}
-	return len(h.placements) > 0 && h.placements[0].index <= h.previousStoredIndex &&
+	return len(h.placements) > 0 && h.placements[0].Index <= h.previousStoredIndex &&
 		!slices.ContainsFunc(h.placements, isInsufficient)
 }
 

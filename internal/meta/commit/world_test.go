@@ -56,9 +56,10 @@ type world struct {
 
 // entry is a committed one, with the index's log nodes after it.
 type entry struct {
-	id       model.EntryID
-	key      string
-	logNodes *indexcmd.LogNodes
+	id         model.EntryID
+	key        string
+	logNodes   *indexcmd.LogNodes
+	placements indexcmd.RecentPlacements
 }
 
 type tail struct {
@@ -96,6 +97,8 @@ type member struct {
 	changes       *quorumread.ChangeTable
 	history       model.History
 	configVersion uint64
+	// restartIndex is the applied index at the last restart.
+	restartIndex model.LogIndex
 	// withholdsEntries fails the calls of wire.MethodReadEntries.
 	withholdsEntries bool
 }
@@ -154,6 +157,7 @@ func (w *world) startGroup(log []entry) *group {
 func (m *member) restart() {
 	w := m.world
 	m.status.IsLeader, m.status.QuorumReadID = false, 0
+	m.restartIndex = m.status.Witness.Index
 	var core *Core
 	core = New(Config{
 		Address: m.address, Member: m, Storage: m, Index: m, Random: w.random, Logger: slog.New(slog.DiscardHandler),
@@ -201,7 +205,8 @@ func (m *member) appendEntry(key string, set *recoverylog.NodeSet) model.LogInde
 	}
 	g := m.group
 	id := model.EntryID{Term: m.status.Term, Index: uint64(index)}
-	g.log = append(g.log, entry{id, key, logNodes})
+	placements := g.log[len(g.log)-1].placements.RecordEntry(index, m.world.placementMap, logNodes)
+	g.log = append(g.log, entry{id, key, logNodes, placements})
 	m.world.logs[id] = g.log
 	m.catchUp()
 	return index
@@ -264,6 +269,19 @@ func (m *member) GetState() indexquery.State {
 func (m *member) GetLogNodes() (*indexcmd.LogNodes, model.LogIndex) {
 	index := max(m.status.Witness.Index, 1)
 	return m.group.log[index-1].logNodes, index
+}
+
+// ListRecentPlacements omits those that precede the last restart, as the real index does.
+func (m *member) ListRecentPlacements() indexcmd.RecentPlacements {
+	_, index := m.GetLogNodes()
+	recent := slices.Clone(m.group.log[index-1].placements)
+	for len(recent) > 1 && recent[1].Index <= m.restartIndex {
+		recent = recent[1:]
+	}
+	if len(recent) > 0 {
+		recent[0].Index = max(recent[0].Index, m.restartIndex)
+	}
+	return recent
 }
 
 func hasPrefix(log, prefix []entry) bool {

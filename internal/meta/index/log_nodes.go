@@ -10,3 +10,8 @@ func (x *Index) GetLogNodes() (logNodes *indexcmd.LogNodes, appliedIndex model.L
 	state := x.state.Load()
 	return &state.LogNodes, state.Position.Index
 }
+
+// ListRecentPlacements returns the last changes of the placement map and the log nodes, without a lock or a read.
+func (x *Index) ListRecentPlacements() indexcmd.RecentPlacements {
+	return x.state.Load().RecentPlacements
+}

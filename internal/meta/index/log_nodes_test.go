@@ -5,9 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/ring"
 	"photostore/internal/meta/index/query"
 	"photostore/internal/meta/index/rows"
 )
@@ -36,4 +38,29 @@ func TestLogNodesChangeOnlyFromTheNamedSet(t *testing.T) {
 	require.NoError(t, f.ReadView(func(view *query.View) {
 		require.Equal(t, *logNodes, rows.LoadState(&view.Reader).LogNodes)
 	}))
+}
+
+func TestRecentPlacementsHaveEachChangeOfOneTransaction(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	node, firstIndex := f.GetMap().GetNode(1), f.GetPosition().Index+1
+	setHealth := func(isDown bool) indexcmd.Command {
+		return indexcmd.Command{MapChange: &ring.Change{Health: []ring.HealthChange{
+			{Node: node.ID, Incarnation: node.Incarnation, Health: ring.Health{IsDown: isDown}},
+		}}}
+	}
+	var proposals []model.Proposal
+	for offset, command := range []indexcmd.Command{setHealth(true), setHealth(false), buildSetLogNodes(1, 1, 0)} {
+		proposals = append(proposals,
+			model.Proposal{Index: firstIndex + model.LogIndex(offset), Data: codec.Marshal(f.buildBatch(command))})
+	}
+	_, err := f.Apply(proposals, model.AppliedPosition{Index: firstIndex + 2})
+	require.NoError(t, err)
+
+	recent := f.ListRecentPlacements()
+	for offset, placement := range recent[len(recent)-len(proposals):] {
+		require.Equal(t, proposals[offset].Index, placement.Index)
+		require.Equal(t, offset == 0, placement.Map.GetNode(node.ID).Health.IsDown)
+		require.Equal(t, offset == 2, placement.LogNodes.ChangedAt != 0)
+	}
 }

@@ -136,6 +136,7 @@ func (x *Index) switchDatabase(name string, mustExist bool) error {
 		}
 	}
 	x.tableTracker = x.startTableTracker(options, directory, loaded.Position.Index)
+	loaded.RecordPlacement(loaded.Position.Index)
 	if err := x.publishView(loaded); err != nil {
 		return err
 	}

@@ -95,6 +95,7 @@ func (x *Index) executeBatches(
 		results := make([][]byte, len(proposals))
 		for i, batch := range batches {
 			results[i] = t.ApplyProposal(proposals[i].Index, batch.decoded)
+			t.RecordPlacement(proposals[i].Index)
 		}
 		return results
 	})
@@ -115,6 +116,8 @@ func (x *Index) Apply(proposals []model.Proposal, position model.AppliedPosition
 func (x *Index) runTransaction(position model.AppliedPosition, run func(*apply.Transaction)) error {
 	err := x.executeTransaction(position, func(t *apply.Transaction, _ []*writeSet) [][]byte {
 		run(t)
+		t.RecentPlacements = nil // The changes of run belong to no entry.
+		t.RecordPlacement(position.Index)
 		return nil
 	})
 	if err == nil {

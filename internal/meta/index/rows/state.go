@@ -166,6 +166,13 @@ type State struct {
 	LogNodes indexcmd.LogNodes
 	// RecoveryChain is the one row of TableRecoveryChain.
 	RecoveryChain recoverylog.Chain
+	// RecentPlacements ends with PlacementMap and LogNodes. It begins no earlier than the loading of the state.
+	RecentPlacements indexcmd.RecentPlacements
+}
+
+// RecordPlacement updates RecentPlacements after the entry at index.
+func (s *State) RecordPlacement(index model.LogIndex) {
+	s.RecentPlacements = s.RecentPlacements.RecordEntry(index, s.PlacementMap, &s.LogNodes)
 }
 
 // GetFloor returns the oldest generation that a new blob may have (invariant I4).
