@@ -22,6 +22,6 @@
 
 **Fix.** From format 6 on, the step that releases garbage names the blobs that the audit has as lost. The index purges those at once, as it does for `object drop-lost`. A wrong entry would only end the grace period of a blob that no restore needs.
 
-**What remains.** A loss that is found only after the release, or that a new leader has not audited yet, still needs the grace period or `object drop-lost`.
+**What remains.** A loss that is found only after the release, or that a new leader has not audited yet, still needs the grace period or `object drop-lost`. `TestKnownBugSegmentThatIsLostAfterItsReleaseBlocksCollection` shows the first case.
 
 **Test.** `TestReplacedCorruptCheckpointLeavesTheClusterSafe`.

@@ -5,13 +5,17 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/recoverylog"
+	"photostore/internal/cluster/statusapi"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/logchain"
 	"photostore/test/harness"
+	"photostore/test/knownbug"
 )
 
 // newSegmentFinder returns a function that reads the segment which the newest frame names, or the zero value.
@@ -138,10 +142,16 @@ func TestReplacedCorruptCheckpointLeavesTheClusterSafe(t *testing.T) {
 	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3})
 	c.WaitUntilSettled()
 	c.Run("collection", "off")
+	c.replaceCorruptCheckpoint()
+	c.Run("collection", "on")
+}
+
+// replaceCorruptCheckpoint corrupts every copy of the checkpoint, and returns once the next one has released it.
+func (c *recoverableCluster) replaceCorruptCheckpoint() {
 	c.CorruptEveryCopy([]byte("S2sTwO"))
 	countCheckpoints := func() int { return strings.Count(c.ReadLog("meta-1"), "stored a checkpoint") }
 	formerCount := countCheckpoints()
-	harness.WaitUntil(t, func() error {
+	harness.WaitUntil(c.t, func() error {
 		c.TryRun("restore", "--dry-run") // Its reads find the corruption.
 		if countCheckpoints() == formerCount {
 			return errors.New("no checkpoint has replaced the corrupt one")
@@ -150,5 +160,39 @@ func TestReplacedCorruptCheckpointLeavesTheClusterSafe(t *testing.T) {
 	})
 	c.WaitUntilRecoverable()
 	c.WaitUntilSettled()
-	c.Run("collection", "on")
+}
+
+// Only the step that releases a blob of the recovery log purges it as lost.
+func TestKnownBugSegmentThatIsLostAfterItsReleaseBlocksCollection(t *testing.T) {
+	c := startRecoverableCluster(t, harness.Options{MetaNodeCount: 1, DataNodeCount: 3, LogBytes: 16 << 20})
+	c.WaitUntilSettled()
+	c.Run("collection", "off")
+	name := "bucket-of-a-released-segment"
+	c.CreateVersionedBucket(name)
+	_, err := c.photos.Client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: &name})
+	require.NoError(t, err)
+	c.fillSegment()
+	c.fillSegment()
+	c.replaceCorruptCheckpoint()
+
+	c.CorruptEveryCopy([]byte(name))
+	c.Kill("data-1")
+	c.Wipe("data-1")
+	c.Start("data-1")
+	c.WaitForStatus(func(status *statusapi.Status) error {
+		if status.Safety != statusapi.SafetyUnavailable {
+			return fmt.Errorf("the safety is %q, expected %q", status.Safety, statusapi.SafetyUnavailable)
+		}
+		return nil
+	})
+	var violation error
+	for range 10 {
+		result := c.TryRun("collection", "on")
+		if violation = nil; result.ExitCode == 0 {
+			break
+		}
+		violation = fmt.Errorf("a lost segment that no restore needs blocks 'collection on': %s", result.Stderr)
+		time.Sleep(time.Second)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
