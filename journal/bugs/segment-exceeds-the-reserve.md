@@ -12,5 +12,5 @@
 
 **Cost.** A full cluster writes up to six times as many segments. Deletes that free nothing can still [use up the reserve](../log-backpressure.md#full-disks).
 
-**Test.** `TestFullDisksTakeDeletesAfterTheRecoveryLogHasFilled` in `test/disks` runs the sequence on tmpfs. It also passed without the fix, for a reason that is not known, so it does not guard it yet.
+**Tests.** `TestSegmentFitsTheReserveWhileNoPartitionIsWritable` fails without the fix. `TestFullDisksTakeDeletesAfterTheRecoveryLogHasFilled` in `test/disks` runs the sequence on tmpfs. It also passed without the fix, for a reason that is not known.
 The original case, with loop devices and a killed node, failed before the fix and passed after it, in one run each.
