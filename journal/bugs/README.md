@@ -42,6 +42,8 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [`check-stop` allowed stopping the last source](check-stop-allowed-last-source.md)
 - [`node check-stop` announced a repair that a maintenance postpones](check-stop-ignores-maintenance.md)
 - [`node check-stop` allowed the end of the majority](check-stop-ignores-members.md)
+- [`node check-stop` did not see the members of the Helm chart](check-stop-misplaces-members-in-pods.md)
+- [`node check-stop --wait` never returned with members of 0.4.0](check-stop-waits-for-labels-of-old-members.md)
 - [An election restarted the upload of a checkpoint](checkpoint-upload-and-elections.md)
 - [After a kill during its start, a member called its intact index corrupt](checkpoint-without-manifest.md)
 - [`clock set` accepted the clock of one slow host](clock-set-accepts-one-slow-host.md)
@@ -49,6 +51,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A brief backward clock step stopped a sole member's lifecycle rules](clock-step-delays-lifecycle.md)
 - [A lifecycle rule aborted uploads in a closed cluster](closed-cluster-aborts-uploads-by-rule.md)
 - [Clients that wait for each answer got 503 for as long as they ran](closed-loop-refusals.md)
+- [A change of the erasure code filled the disks](code-change-fills-disks.md)
 - [A PUT that got 412 replaced the object after a restore](collected-failure-record.md)
 - [`collection off` failed while all data nodes were down](collection-off-needs-data-nodes.md)
 - [`collection off` failed while a restarted group waited for its data nodes](collection-off-refused-after-group-restart.md)
@@ -94,6 +97,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A new object passed the date conditions of a deleted one](deleted-date-is-forgotten.md)
 - [After `clock set`, date conditions missed the change of a deleted key](deleted-key-hides-change-after-clock-set.md)
 - [Deleting versions below a large object stalled the members](deletes-below-a-large-object.md)
+- [Deletes of absent keys grew a full index](deletes-grow-a-full-index.md)
 - [A key that may not delete destroyed objects by overwriting them](deny-deletes-key-overwrites.md)
 - [A member that was known to differ stopped the intact leader](differing-member-disputes-checksum.md)
 - [Members kept answering when no majority agreed on a checksum](disputed-checksum.md)
@@ -110,6 +114,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A cluster without a data node tolerated two failures](empty-cluster-tolerates-failures.md)
 - [An empty or repeated argument selected other objects](empty-or-repeated-selection.md)
 - [An empty path meant the working directory](empty-path-is-working-directory.md)
+- [An empty data node had no reserve file](empty-store-has-no-reserve.md)
 - [An upload with `Content-Encoding: my-aws-chunked` was refused](encoding-contains-aws-chunked.md)
 - [Erased records counted as copies](erased-records-counted-as-copies.md)
 - [`check-erased` accepted a directory without the backups](erasure-check-accepts-empty-backup-directory.md)
@@ -140,12 +145,14 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [The test of returned space depended on the scheduler](flaky-space-test.md)
 - [A flipped bit in `.flash-directories` let `check-erased` pass](flipped-bit-in-flash-list.md)
 - [A restore without silent nodes reused sequencers and version IDs](forced-restore-continues-its-lineage.md)
+- [A client's own X-Forwarded-For admitted its late write](forged-address-admits-late-write.md)
 - [A forged request could use another key's queue](forged-request-in-another-queue.md)
 - [Members on two branches of the log neither elect a leader nor accept a restore](forked-members-refuse-a-restore.md) (open)
 - [A form's field with outer whitespace never compared equal to its mirrored copy](form-field-outer-whitespace.md)
 - [A form was refused if its file name ended in a backslash](form-file-name-backslash.md)
 - [The duplicate of a hedged write revived a deleted object of release 0.1.0](format-1-duplicate-revives-object.md)
 - [A former grace period delayed collection](former-grace-delays-collection.md)
+- [A former member's error hid why a group was rejected](former-member-hides-a-rejected-group.md)
 - [A removed member that started after a restore stopped the gateways](former-member-stops-the-gateways.md)
 - [A maintenance delayed the repair of last copies](former-owner-delays-last-copy.md)
 - [A second restore made every later salvage of a fragment fail](fragments-after-second-restore.md)
@@ -176,6 +183,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A held PUT revived a key whose versions its client had removed](held-put-revives-purged-key.md)
 - [A long release name left the storage nodes without pods](helm-long-name-creates-no-pods.md)
 - [A `helm upgrade` that added zones deleted every node](helm-upgrade-deletes-the-nodes-of-a-zone.md)
+- [SeaweedFS kept a deleted photo in an upload after `--delete-delay`](hidden-upload-outlasts-its-delay.md)
 - [A hold or a gap in the log left a destroyed photo public at the mirror](hold-leaves-public-version.md)
 - [Huge pages let a metadata node exceed `--memory`](huge-pages-exceed-memory.md)
 - [One hung disk stopped all writes](hung-disk-stopped-writes.md)
@@ -225,10 +233,12 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [One lost blob kept its partition from moving](lost-blob-blocks-partition.md)
 - [The loss of the log nodes stopped changes for the repair delay](lost-log-nodes-stop-changes.md)
 - [`restore --accept-loss` dropped the segments before a lost one](lost-segment-hides-earlier-ones.md)
+- [The loss of all SSDs cost ten minutes of changes](lost-ssds-lose-recent-changes.md)
 - [A failed sync on a metadata node could lose its error text](lost-sync-error.md)
 - [Damage to one member's older write-ahead log made the data nodes delete acknowledged objects](lost-write-ahead-log.md)
 - [A lower replica count kept a corrupt copy and deleted the intact ones](lower-replica-count-keeps-corrupt-copy.md)
 - [A lower replica count kept a stopped node as the only owner](lower-replica-count-keeps-stopped-owner.md)
+- [On full disks the leader filled the tail files by itself](maintenance-fills-the-tail-files.md)
 - [A maintenance lasted a year after `clock set`](maintenance-outlasts-clock-set.md)
 - [A power loss turned the check of the manifest off](manifest-size-lost-at-power-loss.md)
 - [A walk of all manifests failed while the members ran two releases](manifest-walk-fails-in-a-mixed-group.md)
@@ -359,12 +369,14 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A backup of format 4 was restored although frames were lost](old-backup-hides-lost-frames.md)
 - [A backup from before the upgrade was restored over a newer checkpoint](old-backup-overrides-a-newer-checkpoint.md)
 - [An old disk erased the last copies](old-disk-erased-last-copies.md)
+- [One old disk hid the log's move to a zone of one rack](old-disk-hides-a-move-to-one-rack.md)
 - [One old disk of a removed member fenced a healthy group](old-disk-of-removed-member-fences-group.md)
 - [Members from before a restore blocked the next one if the data nodes had new ports](old-group-misses-new-ports.md)
 - [After a restore from the survivor, the returning majority served deleted objects](old-majority-serves-after-restore.md)
 - [An old restore blocked an undo after the upgrade](old-restore-blocks-undo-after-upgrade.md)
 - [One host counted as two](one-host-counted-as-two.md)
 - [One host's clock made lifecycle rules destroy new objects](one-host-expires-objects.md)
+- [A machine whose nodes stated two zones held two copies](one-machine-in-two-zones.md)
 - [The status called a machine with two host labels expendable](one-machine-with-two-host-labels.md)
 - [Each reader of an operator's file had its own rules](operator-files.md)
 - [A running node of an earlier release was shown as dead](outdated-node-is-shown-as-dead.md)
@@ -415,6 +427,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [`member remove` retried until a slow member briefly reported no stall](removal-retries-past-slow-disk.md)
 - [A removed re-encryption with a future date hides later uploads in a restore](removed-future-reencryption-hides-uploads.md)
 - [A removed node blocked the restore of an old backup for the repair delay](removed-node-blocks-restore-of-old-backup.md)
+- [A rename at a destination's quota never converged, and the old name stayed public](rename-at-a-quota-never-converges.md)
 - [A renamed disk took its name back](renamed-disk-took-its-name-back.md)
 - [After a rename, a full destination had the object under neither name](renamed-object-loses-both-names.md)
 - [A draining gateway admits requests and then cancels them](reopened-listener-admits-requests.md)
@@ -434,6 +447,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A replaced disk lost its retirement](replaced-disk-lost-its-retirement.md)
 - [After the loss of two disks, a restore left acknowledged uploads out](replaced-disks-hide-uploads.md)
 - [New SSDs blocked the start of a cleanly stopped cluster](replaced-ssds-block-cold-start.md)
+- [A disk that is replaced while the mount points shift waits for the repair delay](replacement-among-shifted-mount-points.md)
 - [A PUT that a proxy had held revived a deleted object](request-delayed-by-a-proxy.md)
 - [The request log took a client's word for its address](request-log-believes-forwarded-address.md)
 - [`member resolve` erased the other members before it had checked the chosen one](resolve-erases-before-verifying.md)
@@ -441,6 +455,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A member's restart after the loss of one of two zones stops all service (open)](restart-after-loss-of-zone.md)
 - [A metadata node's restart waited for a compaction](restart-waits-for-a-compaction.md)
 - [After a power loss, two dead data nodes stopped the cluster](restart-waits-for-two-dead-disks.md)
+- [A restart with many unstored entries blocked every read](restart-with-many-unstored-entries-blocks-reads.md)
 - [Three forms of `restore` called a re-encrypted version lost](restore-calls-rewritten-version-lost.md)
 - [A restore cannot return bytes that have been collected (a limit)](restore-cannot-return-collected-bytes.md)
 - [A restore gave a version the bytes of another upload with the same MD5 digest](restore-confuses-equal-md5.md)
@@ -481,6 +496,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [The rollback check ignored a witness that had been down](rollback-check-ignores-returned-witness.md)
 - [`restore --until` dropped an object that was later copied onto itself](rollback-drops-self-copy.md)
 - [Log nodes that were rolled back in turn lost the frames](rolled-back-tails-lose-frames.md)
+- [A rotation during a checkpoint's upload caused no new checkpoint](rotation-during-a-checkpoint.md)
 - [Documents differed from Amazon S3's in values that clients act on](s3-document-values.md)
 - [The status was `SAFE` while a metadata node was down](safe-with-learner-down.md)
 - [A salvaged upload gets another version ID](salvage-changes-version-ids.md)
@@ -501,6 +517,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A second restore lost an upload of 0.1.0 that had the content of an older version](second-restore-loses-reverting-upload-of-format-1.md)
 - [A member downloaded the whole index again after installing it](second-snapshot-download.md)
 - [A refused second start made the running member discard its index](second-start-removes-checkpoints.md)
+- [One segment exceeded the reserve of small full disks](segment-exceeds-the-reserve.md)
 - [Segments filled small disks for good](segments-fill-small-disks.md)
 - [A copy onto itself differed from the manual](self-copy-answers.md)
 - [A copy onto itself evaded a key's restrictions](self-copy-evades-restrictions.md)
@@ -542,6 +559,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [The status announced moves that could not run](status-reports-blocked-moves.md)
 - [The status understated the quorum of the log nodes](status-understates-log-quorum.md)
 - [A stopped mirror's report covered later deletes after a clock correction](stopped-mirror-covers-later-deletes.md)
+- [A stopping gateway accepted new downloads, and then canceled them](stopping-gateway-cuts-new-downloads.md)
 - [A stopping gateway dropped a write without an answer](stopping-gateway-drops-write.md)
 - [The status counted a member that could never catch up](stuck-member-counts-as-safe.md)
 - [The intact members of an undecodable stripe kept one copy](survivors-of-undecodable-stripe.md)
@@ -579,6 +597,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A copy that could not be read counted as lost](unreadable-copy-counted-as-lost.md)
 - [An unreadable deletion file prevented the start](unreadable-deletion-file.md)
 - [An unreadable page counted as erased](unreadable-page-counted-as-erased.md)
+- [One unreadable page kept an upload log out of service](unreadable-page-stops-the-upload-log.md)
 - [A data node exited if the first `--meta` name did not resolve](unresolvable-first-meta-entry.md)
 - [An archive that could not be restored was reported as current](unrestorable-archive-reported-current.md)
 - [A down node that no salvage had searched was called safe to switch off](unsearched-node-safe-to-switch-off.md)
@@ -592,6 +611,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [The expiry of a completed upload left its key in the Raft log](upload-expiry-logs-an-erased-key.md)
 - [An upload was refused after a change of tags and a PUT](upload-overtaken-by-edit-and-write.md)
 - [An internal upload expired while its transfer was running](upload-renewal.md)
+- [Uploads fill the small racks, and the cluster stays degraded or unsettled](uploads-fill-unequal-racks.md)
 - [`member verify` passed a member whose files it had not read](verification-that-did-not-run.md)
 - [`member verify` never ended if all indexes differed](verify-waits-without-majority.md)
 - [A user's text became a further field of a Version 2 URL](version-2-field-injection.md)
