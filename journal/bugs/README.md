@@ -97,6 +97,7 @@ Each entry says who found a bug, how it showed, its cause, its fix with the cost
 - [A new object passed the date conditions of a deleted one](deleted-date-is-forgotten.md)
 - [After `clock set`, date conditions missed the change of a deleted key](deleted-key-hides-change-after-clock-set.md)
 - [Deleting versions below a large object stalled the members](deletes-below-a-large-object.md)
+- [Deletes use up the reserve of a metadata disk (open)](deletes-exhaust-the-metadata-reserve.md)
 - [Deletes of absent keys grew a full index](deletes-grow-a-full-index.md)
 - [A key that may not delete destroyed objects by overwriting them](deny-deletes-key-overwrites.md)
 - [A member that was known to differ stopped the intact leader](differing-member-disputes-checksum.md)

@@ -25,8 +25,10 @@ var scenarios = []struct {
 	runsAlone bool
 }{
 	{name: "data_node_secret_controls_cluster"},
+	{name: "deletes_exhaust_metadata_reserve"},
 	{name: "fast_client_clock_revives_object"},
 	{name: "index_has_readable_secrets"},
+	{name: "lost_ssds_lose_recent_changes"},
 	{name: "on_time_retransmission_behind_proxy"},
 	{name: "reconnect_storm_starves_members", runsAlone: true},
 	{name: "restart_after_loss_of_zone"},

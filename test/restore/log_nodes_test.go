@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/statusapi"
@@ -75,13 +74,7 @@ func TestRestoreRefusesLogDirectoriesThatWereRolledBack(t *testing.T) {
 
 	c.restoreWithLoss()
 	c.photos.RequireObject("earlier", earlier)
-	// A segment may have taken the PUT to the data disks before their nodes stopped.
-	if _, err := c.photos.Client.HeadObject(t.Context(),
-		&s3.HeadObjectInput{Bucket: &c.photos.Name, Key: new("later")}); err == nil {
-		c.photos.RequireObject("later", later)
-	} else {
-		c.requireSalvagedObject("later", later)
-	}
+	c.requireSalvagedObject("later", later)
 }
 
 // Two of four log nodes know the end of the log, but are no write quorum.
@@ -106,9 +99,6 @@ func TestAcceptedLossFindsTheCheckpointWithoutAnyLogDirectory(t *testing.T) {
 	c.replaceCheckpoint()
 	c.waitForEvidence(dataNodes, getAnchorIndex, earlierIndex)
 	later := c.photos.PutRandomObject("later", 100)
-	laterIndex := c.readAppliedIndex()
-	c.photos.PutRandomObject("last", 100) // Nothing else makes a segment due that passes laterIndex.
-	c.waitForEvidence(dataNodes, getAnchorIndex, laterIndex)
 	harness.WaitUntil(t, func() error {
 		if holders := c.ListHolders(later); !slices.Equal(holders, dataNodes) {
 			return fmt.Errorf("only %v have copied the upload from their log directories", holders)
@@ -122,7 +112,7 @@ func TestAcceptedLossFindsTheCheckpointWithoutAnyLogDirectory(t *testing.T) {
 
 	c.restoreWithLoss()
 	c.photos.RequireObject("earlier", earlier)
-	c.photos.RequireObject("later", later)
+	c.requireSalvagedObject("later", later)
 }
 
 func (c *recoverableCluster) restoreWithLoss() {

@@ -7,7 +7,6 @@ import (
 
 	"photostore/internal/cluster/model"
 	"photostore/internal/cluster/recoverylog"
-	"photostore/internal/cluster/ring"
 	"photostore/internal/cluster/statusapi"
 	"photostore/internal/meta/lognodes"
 )
@@ -30,21 +29,15 @@ func (c *Controller) describeLogNodes(view View, fleet fleetReport) *statusapi.L
 	forWrites, forColdStart = lognodes.CountToleratedFailures(set, func(recoverylog.Node) bool { return true })
 	described.ExpectedFailuresTolerated = min(forWrites, forColdStart)
 	for _, member := range set.Nodes {
-		described.Nodes = append(described.Nodes, statusapi.LogNode{
-			Name: member.Name, IsUp: isWorking(member), HasLogDirectory: fleet.hasLogDirectory(view.Map, member),
-		})
+		entry := statusapi.LogNode{Name: member.Name, IsUp: isWorking(member)}
+		if node := view.Map.FindNodeByDisk(member.Disk); node != nil {
+			tail := fleet.observations[node.ID].report.Tail
+			entry.HasLogDirectory = tail != nil && tail.HasLogDirectory
+		}
+		described.Nodes = append(described.Nodes, entry)
 	}
 	slices.SortFunc(described.Nodes, func(a, b statusapi.LogNode) int { return strings.Compare(a.Name, b.Name) })
 	return described
-}
-
-func (f fleetReport) hasLogDirectory(placementMap *ring.Map, member recoverylog.Node) bool {
-	node := placementMap.FindNodeByDisk(member.Disk)
-	if node == nil {
-		return false
-	}
-	tail := f.observations[node.ID].report.Tail
-	return tail != nil && tail.HasLogDirectory
 }
 
 // findDecisiveSet returns the present set, unless the log cannot reach it because an earlier one has no write quorum.

@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -152,14 +151,6 @@ func (r *Runner) BuildStatus() *statusapi.Status {
 func (r *Runner) SelectWorkingLogNodes() func(recoverylog.Node) bool {
 	placementMap := r.cluster.GetView().Map
 	return r.controller.detector.buildFleetReport(placementMap).selectWorkingLogNodes(placementMap, nil)
-}
-
-// UsesLogDirectory reports whether a node of set has last reported a tail file in a log directory.
-func (r *Runner) UsesLogDirectory(set recoverylog.NodeSet) bool {
-	placementMap := r.cluster.GetView().Map
-	fleet := r.controller.detector.buildFleetReport(placementMap)
-	return slices.ContainsFunc(set.Nodes,
-		func(member recoverylog.Node) bool { return fleet.hasLogDirectory(placementMap, member) })
 }
 
 // GetMovementVnodes calls Controller.GetMovementVnodes for the present.

@@ -22,9 +22,6 @@ const (
 	tickInterval    = 250 * time.Millisecond
 	maxRetryDelay   = 10 * time.Second
 	warningInterval = time.Minute
-	// logDirectorySegmentInterval separates the segments that only a log directory makes due. A day has about twice as
-	// many as the longest log of full segments.
-	logDirectorySegmentInterval = 5 * time.Second
 )
 
 // KeeperConfig configures a Keeper.
@@ -37,17 +34,13 @@ type KeeperConfig struct {
 	WaitUntilStored func(ctx context.Context, index model.LogIndex) error
 	// GetStoredHeader returns the last frame that this leader has stored, or nil.
 	GetStoredHeader func() *recoverylog.FrameHeader
-	// NeedsSegmentAfter reports whether the entries after the segment that ends at segmentEnd are filling a tail file,
-	// or Keeper.IsClientChangeDue holds. Keeper.RequestSegment is called when the former begins.
+	// NeedsSegmentAfter reports whether the entries after the segment that ends at segmentEnd are filling a tail file.
+	// Keeper.RequestSegment is called when that begins.
 	NeedsSegmentAfter func(segmentEnd uint64) bool
 	// GetCapacityBytes sums the capacities of the data nodes.
 	GetCapacityBytes func() int64
 	// MaxSegmentAge is the longest time for which an entry stays only in the tail files.
 	MaxSegmentAge time.Duration
-	// GetLastClientTime returns the cluster time of this member's last batch of a client, in milliseconds, or zero.
-	GetLastClientTime func() int64
-	// UsesLogDirectory reports whether a log node has its tail file in a log directory.
-	UsesLogDirectory func() bool
 	// ListMembers returns the leader's view of the group.
 	ListMembers func() []statusapi.MetaNodeStatus
 	// SelectWorkingLogNodes returns a predicate for the log nodes that are up, and take frames in the tail file that
@@ -88,15 +81,6 @@ func (k *Keeper) getNamedEnd() uint64 {
 		return header.NewestSegment.Last.Index
 	}
 	return 0
-}
-
-// IsClientChangeDue reports whether a segment must take a client's change to the data disks. A log directory may
-// share its SSD with the index, and then has no independent copy.
-func (k *Keeper) IsClientChangeDue() bool {
-	_, now := k.Index.GetAppliedTime()
-	coveredUntil := k.coveredUntil.Load()
-	return now.Sub(time.UnixMilli(coveredUntil)) >= logDirectorySegmentInterval &&
-		k.GetLastClientTime() >= coveredUntil && k.UsesLogDirectory() && k.hasWritablePartition()
 }
 
 // RequestSegment makes the keeper check at once whether a segment is due. It does not block.

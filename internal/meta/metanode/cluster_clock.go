@@ -26,8 +26,6 @@ const (
 // clusterClock connects a clustertime.Stamper to the clocks. Its zero value is ready and safe for concurrent use.
 type clusterClock struct {
 	lastPoll atomic.Pointer[clockPoll]
-	// lastClientTime is the stamp of the last batch of a client.
-	lastClientTime atomic.Int64
 
 	mutex   sync.Mutex
 	stamper clustertime.Stamper
@@ -150,9 +148,6 @@ func (n *node) stampBatch(term uint64, batch []byte, clientTime int64) ([]byte, 
 		readings.Client = time.UnixMilli(clientTime)
 	}
 	stamp, err := n.clock.stamper.StampBatch(readings)
-	if err == nil && clientTime != 0 {
-		n.clock.lastClientTime.Store(stamp.Time)
-	}
 	n.clock.mutex.Unlock()
 	if err != nil {
 		return nil, err

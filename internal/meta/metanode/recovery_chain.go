@@ -30,23 +30,15 @@ func (n *node) registerRecoveryChain(server *rpc.Server, metrics prometheus.Regi
 	})
 }
 
-func (n *leaderTerm) newKeeper(runner *controller.Runner) (keeper *logchain.Keeper) {
-	keeper = logchain.NewKeeper(logchain.KeeperConfig{
+func (n *leaderTerm) newKeeper(runner *controller.Runner) *logchain.Keeper {
+	return logchain.NewKeeper(logchain.KeeperConfig{
 		Index: n.index, Client: n.client, Blobs: n.newBlobStore(n.client), ListMembers: n.group.ListMembers,
 		WaitUntilStored: n.waitUntilStored, GetStoredHeader: n.commits.GetStoredHeader,
 		SelectWorkingLogNodes: runner.SelectWorkingLogNodes, GetCapacityBytes: runner.GetCapacityBytes,
-		NeedsSegmentAfter: func(end uint64) bool {
-			return n.commits.GetTailUsage().NeedsSegmentAfter(end) || keeper.IsClientChangeDue()
-		},
-		GetLastClientTime: n.clock.lastClientTime.Load,
-		UsesLogDirectory: func() bool {
-			logNodes, _ := n.index.GetLogNodes()
-			return runner.UsesLogDirectory(logNodes.Current)
-		},
+		NeedsSegmentAfter: func(end uint64) bool { return n.commits.GetTailUsage().NeedsSegmentAfter(end) },
 		// A pass of erasure removes the entries that are one interval old from the Raft log.
 		MaxSegmentAge: min(maxSegmentAge, n.erasureInterval/2), Logger: n.logger,
 	})
-	return keeper
 }
 
 func (n *node) handleUploadCheckpoint(

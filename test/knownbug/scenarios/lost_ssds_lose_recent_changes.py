@@ -1,4 +1,4 @@
-"""If the index and every --log-dir are lost together, a restore has the changes up to a few seconds before.
+"""If the index and every --log-dir are lost together, no restore has the changes since the last segment.
 
 Every data node has a log directory (--control: none). A client uploads 20 objects. 10 s later, the metadata disks and
 the log directories are lost, as when one SSD of each host holds both. The data disks stay.
