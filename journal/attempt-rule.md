@@ -89,7 +89,7 @@ The rule took the first address of `X-Forwarded-For` from any peer. A holder of 
 ## The three rules in full
 
 1. **The connection is closed.** The gateway drops the write. A client must therefore not half-close its connection. If the target changed while the connection was silent,
-   the gateway first [proves by a round trip](bugs/retransmitted-write.md) that it is open. Behind a proxy, it [refuses a write that is not on time](bugs/retransmitted-write-behind-a-proxy.md) instead.
+   the gateway first [proves by a round trip](bugs/retransmitted-write.md) that it is open. Behind a proxy, it [waits for the close](bugs/retransmitted-write-behind-a-proxy.md) instead.
 2. **The store has delayed the write by more than 250 ms.** The write gets 503 if it would undo a request that arrived after those 250 ms and
    changed the same key, part or bucket setting, or deleted the bucket. The time in which the client is still sending does not count. A pause of the gateway counts,
    and so do the duration of a copy and the processing of an upload's last 80 MiB, which socket buffers can hold.
@@ -118,7 +118,6 @@ In each of these cases the gateway receives the same bytes as from a client that
 | A write waits for an election or for a reboot of the metadata hosts, and its key or bucket changed just before | Only a wall clock could order the two, and a wrong one would lose data. Writes that wait for a suspended gateway host always get 503 |
 | A connection pipelines writes until its receive window is full, and another one changes their key or bucket | The gateway cannot tell how long they have waited at the sender. Send one request at a time on a connection |
 | Hosts share an access key and an address, and their clocks differ by more than a second, or by 250 ms if both send the same write | The slower host's write after the other's looks like a delayed one. Synchronize the clocks, or give each host its own key |
-| A write behind a proxy is not on time by its date, and its target changed while its connection may have been interrupted | It may be [the retransmission of a closed socket](bugs/retransmitted-write-behind-a-proxy.md). A retry on a new connection passes |
 | A client changes a key while it still uploads to it, within the upload's last 80 MiB, and the upload [cannot be backdated](bugs/slow-upload-refused.md) | A proxy may have held the rest of the body |
 
 ## Requests that look the same
@@ -132,7 +131,7 @@ with seven clock offsets at ten phases of the second. The IDs and numbers of bot
 | The host's clock is 5 s fast. A proxy holds a PUT for 5 s, past the client's DELETE | A client on that host sends the DELETE. Then its SDK or NTP corrects the clock, and it sends the PUT | Commit. The live PUT and each of its retries would otherwise fail until the DELETE's date, for up to 15 minutes |
 | A proxy holds a PUT for 4 s, past the client's DELETE | The host's clock is 4 s slow. After a corrected DELETE, a new process sends an uncorrected PUT | Refuse. A corrected retry passes |
 | The first attempt of rclone arrives 1.6 s after its date, behind its retry and a delete | rclone uploads, deletes and uploads the same bytes, with a corrected date | Refuse. The SDKs that number their retries commit |
-| A client's kernel retransmits a write to a proxy after an outage, and the FIN behind it is lost again | Another client's change comes first, and then this one sends the write on its idle connection, with a slow clock or an old URL | Refuse, and close the connection. A write that is on time by its date commits |
+| A client's kernel retransmits a write to a proxy after an outage, and the FIN behind it is lost again | Another client's change comes first, and then this one sends the write on its idle connection, with a slow clock or an old URL | Commit, after the time that a FIN takes. This is an open bug |
 | A client sends a PUT with its own `X-Forwarded-For`, which is held past its DELETE with another address | The peer is a proxy, and forwards the DELETE of one host and then the PUT of another with a slow clock | Refuse, unless `--trusted-proxy` or a header of the shipped configurations says that the peer is a proxy |
 | A proxy holds the body while the client deletes the key | One thread uploads slowly while another deletes | Order it before the delete if it can be backdated, and otherwise refuse |
 

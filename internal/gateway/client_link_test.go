@@ -1,66 +1,71 @@
 package gateway
 
 import (
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"photostore/internal/cluster/metaclient"
 	"photostore/internal/gateway/proxy"
 )
 
-func TestOnlyALateRequestCanBeARetransmissionToAProxy(t *testing.T) {
-	const arrivedAt, none = 2 * time.Hour, time.Duration(-1)
-	idle := proxy.ClientLink{IdleTime: time.Hour, RoundTrip: time.Millisecond}
-	distantIdle := proxy.ClientLink{IdleTime: time.Hour, RoundTrip: 500 * time.Millisecond}
-	distantNew := proxy.ClientLink{IdleTime: 1100 * time.Millisecond, RoundTrip: 500 * time.Millisecond}
-	held := proxy.ClientLink{IdleTime: time.Hour, RoundTrip: time.Millisecond, HoldTime: 5 * time.Second}
-	for name, test := range map[string]struct {
-		link                proxy.ClientLink
-		headerLag, bodyTime time.Duration
-		hasStalled          bool
-		// expectedAge is the time from the start of the silence to the header's arrival.
-		expectedAge time.Duration
-	}{
-		"no proxy":                    {headerLag: time.Minute, expectedAge: none},
-		"on time":                     {link: idle, headerLag: time.Second, expectedAge: none},
-		"late":                        {link: idle, headerLag: 2 * time.Second, expectedAge: time.Hour},
-		"fast clock or no date":       {link: idle, headerLag: -1, expectedAge: time.Hour},
-		"distant":                     {link: distantIdle, headerLag: 2 * time.Second, expectedAge: none},
-		"late on a new connection":    {link: distantNew, headerLag: time.Minute, expectedAge: none},
-		"held by the proxy":           {link: held, headerLag: 6 * time.Second, expectedAge: held.HoldTime},
-		"late and held":               {link: held, headerLag: 7 * time.Second, expectedAge: time.Hour},
-		"fast clock and held":         {link: held, headerLag: 2 * time.Second, expectedAge: time.Hour},
-		"slow body":                   {link: idle, bodyTime: time.Minute, expectedAge: none},
-		"stalled body, end on time":   {link: idle, bodyTime: time.Second, hasStalled: true, expectedAge: none},
-		"stalled body":                {link: idle, bodyTime: time.Minute, hasStalled: true},
-		"stalled body without a date": {link: distantNew, headerLag: -1, bodyTime: time.Second, hasStalled: true},
-	} {
-		client := &requester{
-			clientLink: test.link, headerLag: test.headerLag, earliestArrival: arrivedAt, arrivedAt: arrivedAt,
-		}
-		client.hasStalled.Store(test.hasStalled)
-		age := none
-		if start, isFound := client.findClientSilence(arrivedAt + test.bodyTime); isFound {
-			age = arrivedAt - start
-		}
-		assert.Equal(t, test.expectedAge, age, name)
+// sendAfterSilence returns when a handler has a DELETE whose client was silent for an hour. useRequester runs there.
+func sendAfterSilence(t *testing.T, useRequester func(client net.Conn, _ *requester)) {
+	clients, finished := make(chan net.Conn, 1), make(chan struct{})
+	gateway := startServer(t, Config{}, func(_ http.ResponseWriter, request *http.Request) {
+		defer close(finished)
+		useRequester(<-clients, getRequester(request))
+	})
+	clients <- gateway.sendText(t, "DELETE / HTTP/1.1\r\nHost: gateway\r\n"+proxy.ClientLinkHeader+": 1h 20ms\r\n\r\n")
+	<-finished
+}
+
+func TestProxiedWriteAfterASilenceWaitsForTheClose(t *testing.T) {
+	for name, isClosed := range map[string]bool{"open": false, "closed": true} {
+		t.Run(name, func(t *testing.T) {
+			sendAfterSilence(t, func(client net.Conn, r *requester) {
+				silence := r.GetTiming().Silence
+				if !assert.NotNil(t, silence) {
+					return
+				}
+				assert.GreaterOrEqual(t, time.Since(silence.Start), time.Hour)
+				if isClosed {
+					assert.NoError(t, client.Close())
+					assert.Eventually(t, func() bool { return r.CheckConnected() != nil }, waitTimeout, pollInterval)
+				}
+				startedAt := time.Now()
+				_, err := silence.Probe(t.Context())
+				assert.GreaterOrEqual(t, time.Since(startedAt), proxy.AcknowledgementTime+40*time.Millisecond)
+				assert.Equal(t, isClosed, err != nil, err)
+				assert.True(t, isClosed || r.GetTiming().Silence == nil)
+			})
+		})
 	}
 }
 
-func TestProbeOfAProxyDoesNotEndTheSilenceOfItsClient(t *testing.T) {
-	const arrivedAt = 2 * time.Hour
-	client := &requester{
-		server: startServer(t, Config{}, nil).server, writer: httptest.NewRecorder(),
-		clientLink: proxy.ClientLink{IdleTime: time.Minute}, headerLag: -1,
-		silentSince: time.Hour, earliestArrival: arrivedAt, arrivedAt: arrivedAt,
+func TestWaitForTheCloseMovesNoDeadlineThatHasPassed(t *testing.T) {
+	sendAfterSilence(t, func(_ net.Conn, r *requester) {
+		now := r.server.clock.getUptime()
+		for sendingAt, expected := range map[uptime]time.Duration{
+			now + time.Hour: 40 * time.Millisecond, now - 2*metaclient.MaxUndetectedDelay: 0,
+		} {
+			transitTime, err := r.awaitClose(t.Context(), sendingAt)
+			assert.NoError(t, err)
+			assert.Equal(t, expected, transitTime)
+		}
+	})
+}
+
+func TestOnlyADateThatIsOnTimeShortensTheSilence(t *testing.T) {
+	signedAt := time.Date(2027, 1, 8, 14, 5, 0, 0, time.UTC)
+	header := http.Header{proxy.ClientLinkHeader: {"1h 1ms"}, "X-Amz-Date": {"20270108T140500Z"}}
+	for lag, expected := range map[time.Duration]time.Duration{
+		time.Second: time.Second, 2 * time.Second: time.Hour, -time.Second: time.Hour,
+	} {
+		require.Equal(t, expected, readClientLink(header, signedAt.Add(lag)).IdleTime)
 	}
-	silence := client.describeSilence(arrivedAt)
-	require.Equal(t, 59*time.Minute, silence.Next.Start.Sub(silence.Start))
-	_, err := silence.Next.Probe(t.Context())
-	require.ErrorIs(t, err, errPossibleRetransmission)
-	require.Equal(t, http.Header{"Connection": {"close"}}, client.writer.Header())
 }

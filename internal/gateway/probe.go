@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"math"
 	"net/http"
 	"time"
@@ -23,67 +22,61 @@ const (
 	maxHandshakeTime = 2 * time.Minute
 )
 
-var errPossibleRetransmission = errors.New("its target changed while its connection to the proxy may have been " +
-	"interrupted, and its date does not show that it is new; repeat it on a new connection")
-
-// readClientLink follows the assignment of arrivedAt.
-func (r *requester) readClientLink(request *http.Request) {
-	r.clientLink = proxy.ParseClientLink(request.Header.Get(proxy.ClientLinkHeader))
-	if r.clientLink == (proxy.ClientLink{}) {
-		return
+// readClientLink takes the header of a request that arrived no earlier than arrivedAt, on the wall clock.
+func readClientLink(header http.Header, arrivedAt time.Time) proxy.ClientLink {
+	link := proxy.ParseClientLink(header.Get(proxy.ClientLinkHeader))
+	if link.IdleTime == 0 {
+		return link
 	}
-	r.isBehindNginx = request.Header[proxy.ConfirmUploadHeader] != nil
-	r.headerLag = -1
-	if signedAt, err := sigv4.ParseRequestTime(request); err == nil {
-		age := r.server.clock.getUptime() - r.arrivedAt
-		r.headerLag = time.Since(signedAt) - age
+	// nginx knows only the age of the connection. A request that is on time was not sent before its date.
+	signedAt, err := sigv4.ParseRequestTime(header)
+	if lag := arrivedAt.Sub(signedAt); err == nil && metaclient.IsOnTime(lag) {
+		link.IdleTime = min(link.IdleTime, lag)
 	}
+	return link
 }
 
 // describeSilence returns nil unless a connection between the client and the gateway was silent before sendingAt.
 func (r *requester) describeSilence(sendingAt uptime) *metaclient.Silence {
-	origin := r.server.clock.origin
-	var beforeProxy *metaclient.Silence
-	if start, isFound := r.findClientSilence(sendingAt); isFound {
-		if provenAt := uptime(r.sendingAt.Load()); provenAt != 0 {
-			start = provenAt
+	start, clientSilentSince := sendingAt, r.earliestArrival-r.clientLink.IdleTime
+	probesPeer := sendingAt-r.silentSince > metaclient.MaxUndetectedDelay && !r.isProven.Load()
+	if probesPeer {
+		start = r.silentSince
+	}
+	awaitsClose := r.clientLink != proxy.ClientLink{} && sendingAt-clientSilentSince > metaclient.MaxUndetectedDelay &&
+		!r.hasAwaitedClose.Load()
+	if awaitsClose {
+		start = min(start, clientSilentSince)
+	}
+	if start == sendingAt {
+		return nil
+	}
+	probe := func(ctx context.Context) (roundTrip time.Duration, err error) {
+		var transitTime time.Duration
+		if awaitsClose {
+			transitTime, err = r.awaitClose(ctx, sendingAt)
 		}
-		beforeProxy = &metaclient.Silence{Start: origin.Add(start), Probe: r.refuseRetransmission}
-		if start <= r.silentSince {
-			return beforeProxy
+		if probesPeer && err == nil {
+			roundTrip, err = r.probeClient(ctx)
 		}
+		return transitTime + roundTrip, err
 	}
-	if sendingAt-r.silentSince <= metaclient.MaxUndetectedDelay || r.isProven.Load() {
-		return beforeProxy
-	}
-	return &metaclient.Silence{Start: origin.Add(r.silentSince), Probe: r.probeClient, Next: beforeProxy}
+	return &metaclient.Silence{Start: r.server.clock.origin.Add(start), Probe: probe}
 }
 
-// findClientSilence returns the earliest time at which the client can have sent a request that its kernel may have
-// retransmitted to a proxy. Bytes that are on time by the request's date count as sent at once.
-func (r *requester) findClientSilence(sendingAt uptime) (start uptime, isFound bool) {
-	link := r.clientLink
-	isOnTime := func(lag time.Duration) bool {
-		return r.headerLag >= 0 && metaclient.IsOnTime(max(0, lag-link.GetTransitTime()))
+// awaitClose fails if the proxy closes its connection within the time that the FIN of its client takes.
+// transitTime is zero for a request that is delayed already, whose deadline must stay in the past.
+func (r *requester) awaitClose(ctx context.Context, sendingAt uptime) (transitTime time.Duration, _ error) {
+	r.socket.admission.Slot.BeginWait()
+	defer r.socket.admission.Slot.EndWait()
+	if r.server.clock.getUptime()-sendingAt <= metaclient.MaxUndetectedDelay {
+		transitTime = r.clientLink.GetTransitTime()
 	}
-	lagAtProxy := r.headerLag - link.HoldTime
-	isHeaderOnTime := isOnTime(r.headerLag) || (lagAtProxy > -metaclient.MaxUndetectedDelay && isOnTime(lagAtProxy))
-	if link.IdleTime > r.getMaxPromptGap() && !isHeaderOnTime {
-		return r.earliestArrival - link.IdleTime, true
+	if err := wait.Sleep(ctx, proxy.AcknowledgementTime+r.clientLink.GetTransitTime()); err != nil {
+		return 0, err
 	}
-	mayHaveStalled := r.hasStalled.Load() || link.HoldTime > r.getMaxPromptGap()
-	return r.earliestArrival - link.HoldTime, mayHaveStalled && !isOnTime(r.headerLag+sendingAt-r.arrivedAt)
-}
-
-// getMaxPromptGap bounds the time without a byte from a client behind a proxy that loses no packet.
-func (r *requester) getMaxPromptGap() time.Duration {
-	return metaclient.MaxUndetectedDelay + r.clientLink.GetTransitTime()
-}
-
-// refuseRetransmission is the probe of a client behind a proxy, which nothing can reach. It always fails.
-func (r *requester) refuseRetransmission(context.Context) (time.Duration, error) {
-	proxy.CloseClientLink(r.writer.Header(), r.isBehindNginx)
-	return 0, errPossibleRetransmission
+	r.hasAwaitedClose.Store(true)
+	return transitTime, r.CheckConnected()
 }
 
 // probeClient proves that the TCP peer is there. An open socket acknowledges new data, and a closed one answers

@@ -31,13 +31,9 @@ type requester struct {
 	// to the TCP peer follows the request's end: a probe, or the confirmation by nginx, which its client never sees.
 	silentSince uptime
 	isProven    atomic.Bool
-	// clientLink is the zero value unless a proxy has described it. The next three fields are set only then.
-	clientLink    proxy.ClientLink
-	isBehindNginx bool
-	// headerLag is the time from the request's date to arrivedAt. It is negative without a date.
-	headerLag time.Duration
-	// hasStalled means that a read of the body has taken longer than getMaxPromptGap.
-	hasStalled atomic.Bool
+	// clientLink is the zero value unless a proxy has described it. hasAwaitedClose is its isProven.
+	clientLink      proxy.ClientLink
+	hasAwaitedClose atomic.Bool
 	// The request's header arrived between earliestArrival and arrivedAt.
 	earliestArrival, arrivedAt uptime
 	// readMarks has the start of the read that passed each multiple of readMarkBytes.
@@ -66,7 +62,7 @@ func (s *server) newRequester(writer http.ResponseWriter, client *clientSocket, 
 		server: s, socket: client, writer: writer, silentSince: client.lastSentAt,
 		earliestArrival: client.receive.getSendingAt(), arrivedAt: s.clock.getUptime() - age,
 	}
-	created.readClientLink(client.request)
+	created.clientLink = readClientLink(client.request.Header, time.Now().Add(created.earliestArrival-startedAt))
 	created.watchedSocket.Store(client)
 	created.isProven.Store(client.request.Header[proxy.ConfirmUploadHeader] != nil)
 	return created
@@ -74,9 +70,6 @@ func (s *server) newRequester(writer http.ResponseWriter, client *clientSocket, 
 
 // recordRead takes one read of the body from the client's socket.
 func (r *requester) recordRead(byteCount int, startedAt uptime) {
-	if r.clientLink != (proxy.ClientLink{}) && r.server.clock.getUptime()-startedAt > r.getMaxPromptGap() {
-		r.hasStalled.Store(true)
-	}
 	r.readBytes += int64(byteCount)
 	for int64(len(r.readMarks)) < r.readBytes/readMarkBytes {
 		r.readMarks = append(r.readMarks, startedAt)

@@ -108,9 +108,7 @@ func testProxy(t *testing.T, program string, configure func(proxySetup) []string
 		_ = proxy.Wait()
 	}()
 
-	// This client never retries, and an overwrite by a form or an old URL on an old connection may be a retransmission.
-	// The programs and the load keep their connections.
-	c := e.newClient(t, "https").withoutKeepAlive()
+	c := e.newClient(t, "https")
 	c.endpoint, c.otherEndpoint = "https://"+setup.httpsAddress, "https://"+setup.httpsAddress
 	c.waitForReadiness(c.endpoint)
 	for _, test := range []func(client, *testing.T){
@@ -135,14 +133,6 @@ func testProxy(t *testing.T, program string, configure func(proxySetup) []string
 		c.waitForReadiness("http://" + setup.gatewayAddresses[index])
 	}
 	load.StopAndVerify()
-}
-
-func (c client) withoutKeepAlive() client {
-	transport, copied := c.httpClient.Transport.(*http.Transport).Clone(), *c.environment
-	transport.DisableKeepAlives = true
-	copied.httpClient = &http.Client{Timeout: c.httpClient.Timeout, Transport: transport}
-	c.environment = &copied
-	return c
 }
 
 func (c client) TestStoredHeadersSurviveProxy(_ *testing.T) {

@@ -15,7 +15,7 @@ import (
 // After a network outage, a kernel retransmits the request of a socket that is long closed, and sends the FIN only
 // a round trip later. The request may thus be as old as the gateway's last bytes on the connection. So its command
 // is first sent with the log index of that time. Only after a conflict does the gateway spend a round trip on the
-// proof that the socket is open, and then sends the command as any other. Behind a proxy, no proof is possible.
+// proof that the socket is open, and then sends the command as any other. Behind a proxy, it waits for the FIN instead.
 //
 // Example: a client's DELETE is lost at 0 s, and it gives up at 1 s. Another host's PUT commits at 4 s, and the
 // DELETE arrives at 7 s. It conflicts with the PUT, the probe is answered by a reset, and the command is dropped.
@@ -24,8 +24,6 @@ type Silence struct {
 	// Probe fails unless the peer's socket is open. It is called on the goroutine of the commit, after the body's end.
 	// roundTrip is the part of its duration that the distance to the peer explains.
 	Probe func(ctx context.Context) (roundTrip time.Duration, _ error)
-	// Next, unless nil, starts later and still applies after the Probe. It is that of a client behind the peer.
-	Next *Silence
 }
 
 // errNeedsProbe is the result of a command whose target has changed during its Silence.
@@ -68,12 +66,8 @@ func (c *Client) repeatAfterProbe(
 		return nil //nolint:nilerr // The other commands keep their results.
 	}
 	// The peer has waited for the round trip. It may be a proxy whose client has left, so any other delay still counts.
-	timing.Silence = timing.Silence.Next
-	timing.DelayStart, timing.probeRoundTrip = timing.DelayStart.Add(roundTrip), roundTrip
+	timing.Silence, timing.DelayStart, timing.probeRoundTrip = nil, timing.DelayStart.Add(roundTrip), roundTrip
 	newResults, err := c.awaitResults(ctx, repeated, timing, checkClient)
-	if err == nil {
-		err = c.repeatAfterProbe(ctx, repeated, newResults, timing, checkClient)
-	}
 	for index, result := range newResults {
 		results[positions[index]] = result
 	}

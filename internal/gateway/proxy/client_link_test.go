@@ -9,10 +9,8 @@ import (
 
 func FuzzParseClientLink(f *testing.F) {
 	for value, expected := range map[string]ClientLink{
-		"3.200s 80000us": {3200 * time.Millisecond, 80 * time.Millisecond, 0},
-		"3s 1s 2s":       {3 * time.Second, time.Second, 2 * time.Second},
-		"3s 1s 2s 1s":    {},
-		"99999h 1h":      {maxIdleTime, maxRoundTrip, 0},
+		"3.200s 80000us": {3200 * time.Millisecond, 80 * time.Millisecond},
+		"99999h 1h":      {maxIdleTime, maxRoundTrip},
 		"3.200s us":      {},
 		"-1ms 5us":       {},
 		"":               {},
@@ -24,6 +22,5 @@ func FuzzParseClientLink(f *testing.F) {
 		link := ParseClientLink(value)
 		require.True(t, link.IdleTime >= 0 && link.IdleTime <= maxIdleTime)
 		require.True(t, link.RoundTrip >= 0 && link.RoundTrip <= maxRoundTrip)
-		require.True(t, link.HoldTime >= 0 && link.HoldTime <= link.IdleTime)
 	})
 }

@@ -202,12 +202,8 @@ func (s *Signature) parseHeader(authorization string, header http.Header) error 
 	return s.parseCredential(credential, CodeAuthorizationHeaderMalformed)
 }
 
-// ParseRequestTime returns the date of a request's header or of its presigned URL. It verifies nothing.
-func ParseRequestTime(request *http.Request) (time.Time, error) {
-	header := request.Header
-	if header["Authorization"] == nil {
-		header = http.Header{"X-Amz-Date": request.URL.Query()["X-Amz-Date"]}
-	}
+// ParseRequestTime returns the date of a request that is signed in its header. It verifies nothing.
+func ParseRequestTime(header http.Header) (time.Time, error) {
 	var signature Signature
 	err := signature.parseRequestTime(header)
 	return signature.signedAt, err
