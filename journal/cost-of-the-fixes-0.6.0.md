@@ -30,3 +30,14 @@ Each run draws other sizes and arrivals, and the PUT limit was missed whenever a
 
 The final code then alternated with 0.4.0 in `scripts/bench-main-job.sh --photos 20000 --seed 5527`, without an untimed run. Its highest rates were 81,343, 105,590 and 105,609 requests/s, against 45,931, 34,767 and 90,566.
 The two low figures of 0.4.0 were not examined. It had reached 84,032 to 94,497 in an earlier series, beside 87,739 to 108,636 for this release.
+
+## With the early move of the log and the wait behind a proxy
+
+The notices of the log nodes, the finer dependencies of a read and the rule for one batch followed. Commit 8e52aff7 alternated with 0.5.0 in the same way, with seed 3107. No request failed.
+
+| Work | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Small objects for 10 s, requests/s | 87,512; 81,932; 96,865; 93,930; 92,477 | 87,433; 90,963; 92,767; 97,135; 95,806 |
+| The servers' CPU time for one of those, µs | 161; 171; 148; 153; 155 | 161; 155; 154; 147; 150 |
+
+They are level. This load uses no proxy and no copy, so it shows neither [the wait for a close](bugs/retransmitted-write-behind-a-proxy.md) nor [the record of a copy](bugs/salvage-omits-shared-copies.md).
