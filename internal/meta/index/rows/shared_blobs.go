@@ -2,8 +2,10 @@ package rows
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
+	"photostore/internal/base/codec"
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
 )
@@ -79,6 +81,16 @@ type LinkedCopy struct {
 	Version model.VersionID
 	// Record is the blob of the version's indexcmd.CopyRecord, or nil. This row holds its only reference.
 	Record *model.BlobRef
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler. It also accepts a row that ends before Record.
+func (c *LinkedCopy) UnmarshalCBOR(data []byte) error {
+	const twoItemHead, threeItemHead, null = 0x82, 0x83, 0xf6
+	if len(data) > 0 && data[0] == twoItemHead {
+		data = slices.Concat([]byte{threeItemHead}, data[1:], []byte{null})
+	}
+	type plainLinkedCopy LinkedCopy
+	return codec.Unmarshal(data, (*plainLinkedCopy)(c))
 }
 
 // StaleLabel is a row of TableStaleLabel.
