@@ -17,4 +17,11 @@ Salvage searches all disks and stripes for the listed blobs, whether or not the 
 **What has no record.** A copy onto its own key that keeps the upload's metadata is treated like a change of tags. Its record omits the tags, whose erasure the index could not track.
 An undo writes nothing to the data disks, so a version that it brings back has the record of the copy only while that exists.
 
-**Tests.** `TestSharedCopiesAfterTheBackupAreSalvaged` and `TestRestoreKeepsACopyWhoseRecordWasCollected`.
+**Corrections.** An independent test of the fix found three mistakes.
+
+- A lost record keeps its partition unavailable, but `object drop-lost` skipped it in silence while a replaced disk might hold it. The command now fails and names `--force`, as it does for a version.
+- A copy onto its own key with other metadata had a record without its tags. The record now has them, and the index refuses to share the blobs if the tags have changed meanwhile, because it could not track their erasure.
+- The row of a linked copy got a third item, and a row with two stopped every metadata node. Both now decode.
+
+**Tests.** `TestSharedCopiesAfterTheBackupAreSalvaged`, `TestRestoreKeepsACopyWhoseRecordWasCollected`, `TestDropLostNeedsForceWhileAReplacedDiskMayHoldTheRecordOfACopy`,
+`TestCopyOntoItselfWithOtherMetadataIsSalvagedWithItsTags`, `TestCopyIsNotSharedIfItsRecordHasTagsThatTheSourceLost` and `TestLinkedCopyDecodesWithAndWithoutARecord`.

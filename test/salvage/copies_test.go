@@ -1,7 +1,9 @@
 package salvage
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -57,4 +59,46 @@ func TestRestoreKeepsACopyWhoseRecordWasCollected(t *testing.T) {
 	c.WaitUntilSettled()
 	c.photos.RequireObjects(map[string][]byte{"source": content, "copy": content})
 	c.Run("fsck")
+}
+
+func TestCopyOntoItselfWithOtherMetadataIsSalvagedWithItsTags(t *testing.T) {
+	c := startCluster(t, 3)
+	c.photos.PutRandomObject("source", 1000)
+	backup := c.takeBackup()
+	_, err := c.photos.Client.CopyObject(t.Context(), &s3.CopyObjectInput{
+		Bucket: &c.photos.Name, Key: new("copy"), CopySource: new(c.photos.Name + "/source"),
+		MetadataDirective: types.MetadataDirectiveReplace, Metadata: map[string]string{"title": "draft"},
+		TaggingDirective: types.TaggingDirectiveReplace, Tagging: new("album=summer"),
+	})
+	require.NoError(t, err)
+	c.copyObject("copy", "copy")
+	c.runDrill(backup)
+
+	salvaged := c.openBucket("salvaged-photos")
+	tagging, err := salvaged.Client.GetObjectTagging(t.Context(),
+		&s3.GetObjectTaggingInput{Bucket: &salvaged.Name, Key: new("copy")})
+	require.NoError(t, err)
+	require.Equal(t, []types.Tag{{Key: new("album"), Value: new("summer")}}, tagging.TagSet)
+}
+
+func TestDropLostNeedsForceWhileAReplacedDiskMayHoldTheRecordOfACopy(t *testing.T) {
+	c := startUnreplicatedCluster(t, 2)
+	content := c.photos.PutRandomObject("source", 1000)
+	objects, replacedName := map[string][]byte{"source": content}, "data-1"
+	for index := range 40 { // Each record is on the other node than the source with a probability of one half.
+		key := fmt.Sprint("copy-", index)
+		c.copyObject("source", key)
+		objects[key] = content
+	}
+	if strings.Contains(c.Run("object", "locate", "photos", "source"), replacedName) {
+		replacedName = "data-2"
+	}
+	c.Wipe(replacedName)
+	c.Start(replacedName)
+	c.WaitForReadiness(replacedName)
+
+	require.Contains(t, c.TryRun("object", "drop-lost").Stderr, "give --force")
+	require.Empty(t, c.Run("object", "drop-lost", "--force"))
+	c.WaitUntilSettled()
+	c.photos.RequireObjects(objects)
 }

@@ -59,6 +59,8 @@ type CopyRecord struct {
 	Placement PlacementProof `cbor:"3,keyasint"`
 	// FirstSharedBlob begins the list. The source must still have it.
 	FirstSharedBlob model.BlobID `cbor:"4,keyasint"`
+	// KeptTags has the source's tags in the label, for SelfCopy.KeepsTags. The source must still have them.
+	KeptTags []model.Pair `cbor:"5,keyasint,omitempty"`
 }
 
 // ErrSourceNotShareable is a stored result, which a gateway recognizes by its message. It then copies the bytes.

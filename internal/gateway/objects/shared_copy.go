@@ -30,7 +30,7 @@ func (s *Store) ShareBlobs(
 	}
 	described := summary
 	if sourceBucket == request.Bucket.ID && source.Key == request.Key &&
-		(request.Source.KeepsTags || request.Attributes.Includes(source.Attributes)) {
+		request.Attributes.Includes(source.Attributes) {
 		// The index may keep the history of source, which would not know the tags as sealed.
 		described.Attributes.Tags = nil
 	}
@@ -44,6 +44,9 @@ func (s *Store) ShareBlobs(
 				Blob: stored.Ref, Seal: record.sealer.seals[0], Placement: stored.Placement,
 				FirstSharedBlob: source.Blobs[0].ID,
 			},
+		}
+		if request.Source.KeepsTags {
+			command.PutObject.SharedSource.Record.KeptTags = described.Attributes.Tags
 		}
 		return command, nil
 	})

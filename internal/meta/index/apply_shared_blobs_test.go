@@ -296,3 +296,24 @@ func TestTransitionsFollowTheAgeAndTheNewerVersions(t *testing.T) {
 	f.advanceTime(3*day, day/8)
 	requireClasses(model.ClassGlacierIR, model.ClassStandard, model.ClassOneZoneIA)
 }
+
+func TestCopyIsNotSharedIfItsRecordHasTagsThatTheSourceLost(t *testing.T) {
+	f := newSharingFixture(t, 1)
+	tags := []model.Pair{{Name: "album", Value: "summer"}}
+	object := &model.Object{Key: "photo", Attributes: model.Attributes{Tags: tags}}
+	source := f.putVersion(storedVersion{f.buckets[0], object})
+	buildCopy := func(keptTags []model.Pair) indexcmd.Command {
+		command := buildSharedCopy(source, storedVersion{source.bucket, &model.Object{Key: source.Key}})
+		var record model.Object
+		f.sealNewBlob(source.bucket, &record)
+		command.PutObject.Source = indexcmd.SelfCopy{Version: source.Version, KeepsTags: true}
+		command.PutObject.SharedSource.Record = &indexcmd.CopyRecord{
+			Blob: record.Blobs[0], Seal: record.Seals[0], Placement: *f.buildPlacement(),
+			FirstSharedBlob: source.Blobs[0].ID, KeptTags: keptTags,
+		}
+		return command
+	}
+	result := f.commit(buildCopy([]model.Pair{{Name: "person", Value: "removed"}}))
+	require.Equal(t, indexcmd.ErrSourceNotShareable, result.Error)
+	f.requireCommit(buildCopy(tags))
+}

@@ -152,6 +152,10 @@ func purgeLostBlobs(
 ) error {
 	purgePage := func(lost []*indexcmd.PurgeLostBlobs, nodes []fsck.UnsearchedNode) error {
 		if len(nodes) > 0 && !ignoresUnreachableNodes {
+			if query.CopyRecordsOnly && len(lost) > 0 { // Unlike a pending deletion, a record never expires.
+				return fmt.Errorf("no disk has the salvage records of some copied objects, but %w; start them with "+
+					"their disks and SSDs, or give --force if those are lost", checkUnsearchedNodes(nodes, 0, false))
+			}
 			return nil
 		}
 		var commands []indexcmd.Command

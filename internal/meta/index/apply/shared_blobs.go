@@ -2,6 +2,7 @@ package apply
 
 import (
 	"bytes"
+	"slices"
 
 	"photostore/internal/cluster/indexcmd"
 	"photostore/internal/cluster/model"
@@ -66,7 +67,8 @@ func (t *Transaction) shareSourceBlobs(put *mutation, source *indexcmd.SharedSou
 func (t *Transaction) linkCopyRecord(record *indexcmd.CopyRecord, source *model.Object) (*model.BlobRef, error) {
 	if record == nil {
 		return nil, nil
-	} else if record.FirstSharedBlob != source.Blobs[0].ID {
+	} else if record.FirstSharedBlob != source.Blobs[0].ID ||
+		(len(record.KeptTags) > 0 && !slices.Equal(record.KeptTags, source.Attributes.Tags)) {
 		return nil, indexcmd.ErrSourceNotShareable
 	}
 	size := int64(record.Seal.GetContentSize(record.Blob))
