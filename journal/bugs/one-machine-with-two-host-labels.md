@@ -18,9 +18,14 @@ The test is `TestMachineWithTwoHostLabelsHoldsOneCopy`. This needs format 6, and
 Neither value is enough alone: an address may belong to a NAT or be reused, and clones of a running machine share a boot ID. Cloned images share `/etc/machine-id`, and containers lack it. The boot ID only connects the
 labels, so a reboot moves nothing on a machine with one label. One with two labels counts as two hosts between the registrations of its nodes after a reboot.
 
-**Two addresses.** Nodes that also differed in their addresses, such as containers without `--host`, still looked like two machines. Those of one zone and rack with the same boot ID are now one host too,
-provided that a kernel remains for each copy. The copies are then on different machines whether the nodes are containers or clones. Clones only cost an uneven fill until their next reboot.
-The tests are `TestMachineWithTwoAddressesAndLabelsHoldsOneCopy` and `TestClonesOfAMachineStayApartIfTheKernelsAreFewerThanTheCopies`.
+**What remains.** Nodes of one machine that also differ in their addresses look like two machines, as `TestKnownBugMachineWithTwoAddressesAndLabelsHoldsTwoCopies` shows.
+A mistyped zone or rack on all nodes of a host looks exactly like a new one.
 
-**The limit.** With fewer kernels than copies the labels decide. Three containers of one machine and three clones of a running machine state the same boot IDs, addresses and labels. The clones need their labels,
-and the containers have too few machines for any placement. A mistyped zone or rack looks exactly like a new one.
+**Tried and reverted.** The nodes of one zone and rack with the same boot ID counted as one host, provided that a kernel remained for each copy. An independent test and a review found three faults.
+
+- After a reboot, the former boot ID of a stopped container counted as a third kernel on two machines. The hosts merged, and 16 of 30 objects moved.
+  That stopped when the first node to return replaced the former ID in every record, and running clones restated theirs.
+- With two machines of three containers, 28 of 256 partitions still had all copies on one machine.
+- The count of kernels was estimated from one rack. With one machine in one rack and four in another, 128 of 256 partitions had two copies on one machine.
+
+Merging by the boot ID without any condition was not tried. Clones of a running machine share that ID, so the first clone to reboot would get a copy of every object.

@@ -125,11 +125,8 @@ func (m *Map) computeDomainPaths() []DomainPath {
 			path[LevelZone] = findDomain(domainKey{level: LevelZone, label: FoldLabel(node.Zone)}, node)
 		}
 	}
-	machines, isSingleAddress := m.listMachines()
-	if !isSingleAddress {
-		mergeHostsOfMachines(paths, machines)
-		m.mergeHostsOfKernels(paths)
-	}
+	machines := m.listMachines()
+	mergeHostsOfMachines(paths, machines)
 	racksByHost := map[DomainID]string{}
 	for node := range m.Nodes() {
 		path := &paths[node.ID]

@@ -17,8 +17,8 @@ func ParseMachineAddress(address string) string {
 
 // listMachines returns the groups of nodes that have the same address and the same boot ID.
 // The address alone may belong to a NAT or have been reused, and the boot ID alone to clones of a running machine.
-// isSingleAddress means that the cluster has one address. It may label its nodes as it likes, and gets no groups.
-func (m *Map) listMachines() (machines [][]*Node, isSingleAddress bool) {
+// A cluster at a single address may label its nodes as it likes, and gets no groups.
+func (m *Map) listMachines() [][]*Node {
 	type machineID struct {
 		address string
 		bootID  uint64
@@ -35,9 +35,9 @@ func (m *Map) listMachines() (machines [][]*Node, isSingleAddress bool) {
 		}
 	}
 	if len(addresses) == 1 {
-		return nil, true
+		return nil
 	}
-	return slices.Collect(maps.Values(nodesByMachine)), false
+	return slices.Collect(maps.Values(nodesByMachine))
 }
 
 // mergeHostsOfMachines gives one LevelHost domain to the hosts of each machine.
@@ -63,40 +63,6 @@ func resolveMachineConflicts(paths []DomainPath, machines [][]*Node) {
 			machinePath, _ := FindMostCommonRack(paths, indexes)
 			for _, index := range indexes {
 				copy(paths[index][:LevelHost], machinePath[:])
-			}
-		}
-	}
-}
-
-// mergeHostsOfKernels also merges the hosts of one zone and rack label that share only a boot ID. They are the
-// addresses or containers of one machine, or clones of a running one. It does so only where a kernel remains for each
-// copy, so that the copies are on different machines in both cases. A cluster on a single kernel keeps its labels.
-func (m *Map) mergeHostsOfKernels(paths []DomainPath) {
-	type rackID struct {
-		zone  DomainID
-		label string
-	}
-	kernelsByRack, rackCounts, bootIDs := map[rackID]map[uint64][]*Node{}, map[DomainID]int{}, map[uint64]bool{}
-	usesZones := m.UsesZones()
-	for node := range m.Nodes() {
-		if node.BootID == 0 || node.IsRemoved() {
-			continue
-		}
-		rack := rackID{paths[node.ID][LevelZone], FoldLabel(node.getRackInEffect(usesZones))}
-		if kernelsByRack[rack] == nil {
-			kernelsByRack[rack] = map[uint64][]*Node{}
-			rackCounts[rack.zone]++
-		}
-		kernelsByRack[rack][node.BootID] = append(kernelsByRack[rack][node.BootID], node)
-		bootIDs[node.BootID] = true
-	}
-	for rack, kernels := range kernelsByRack {
-		if len(bootIDs) == 1 || len(kernels)*rackCounts[rack.zone]*len(rackCounts) < m.GetReplicaCount() {
-			continue
-		}
-		for _, nodes := range kernels {
-			for _, node := range nodes[1:] {
-				mergeHosts(paths, nodes[0], node)
 			}
 		}
 	}
