@@ -18,3 +18,7 @@ That lateness cannot be avoided without a poll for each write. A slow leader wri
 Refusing writes until the index has the reading does not help a leader that is slow itself.
 
 **Tests.** `TestUploadAfterTheLastPollDoesNotAgeByAJumpOfTheClocks` and `TestReadingConfirmsOnlyTheTimestampsBeforeItsPoll`.
+
+**What remains.** The index keeps eight age limits. Each stop that directly follows a write adds one, and a ninth merges two, which then cover every write between them.
+An independent test with twelve nightly stops kept 4 of 12 photos past a rule of 30 days. `TestKnownBugNineStopsDelayTheExpirationOfEarlierUploads` shows it.
+Dropping a limit instead would let a rule delete an upload early, and a longer list only postpones the merge.
