@@ -116,3 +116,10 @@ An independent review read the last changes to the tests, and found these gaps. 
 - Three scenarios of fixed bugs were replaced by narrower unit tests. None runs `check-erased` on a tag that an undo returned. The lagging mirror has no case of a version that was made private, and no anonymous GET. MinIO's answer to a delete is a mocked 404.
 - `scripts/race-exclusions.txt` excludes much more than release 0.5.0 did.
 - Virtual time probably hides the writes that a timer causes from the blob store's test of overwrite cost. Its thresholds are unchanged.
+
+## Failures beside the records of copies and the frequent segments
+
+- `TestCollectionRemovesOnlyUnreferencedBlobs` counted four blobs. A copy to another key now keeps [its record](bugs/salvage-omits-shared-copies.md), so the test requires exactly five.
+- `TestWriteArchive` once found a gap in the log. It combines data disks with SSDs of some seconds later, and the code of that run wrote [a segment every 5 s](bugs/lost-ssds-lose-recent-changes.md).
+  By reading, one went to the data disks after their copy was taken. Those segments have been removed for other reasons.
+- Three planted bugs no longer changed anything, because an earlier case of their `switch` matched. They now replace that case.

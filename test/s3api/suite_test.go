@@ -122,7 +122,7 @@ func TestCollectionRemovesOnlyUnreferencedBlobs(t *testing.T) {
 	latePart.readReply().expectError(404, "NoSuchUpload")
 
 	expectedBodies := map[string]string{"copy": "source", "self": "self", "completed": "hello"}
-	const expectedBlobCount = 3 + 1 // One blob records the completion.
+	const expectedBlobCount = 3 + 2 // One blob records the completion, and one the copy to another key.
 	c.cluster.WaitForStatus(func(status *statusapi.Status) error {
 		for _, node := range status.DataNodes {
 			if node.BlobCount != expectedBlobCount {
