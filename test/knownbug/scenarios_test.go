@@ -24,6 +24,7 @@ var scenarios = []struct {
 	// runsAlone is set for a script that measures latency.
 	runsAlone bool
 }{
+	{name: "admin_commands_fill_tail_files"},
 	{name: "data_node_secret_controls_cluster"},
 	{name: "deletes_exhaust_metadata_reserve"},
 	{name: "fast_client_clock_revives_object"},

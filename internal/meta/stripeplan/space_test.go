@@ -1,6 +1,7 @@
 package stripeplan
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"photostore/internal/cluster/ring/ringtest"
 	"photostore/internal/cluster/wire"
 	"photostore/internal/meta/planner"
+	"photostore/test/knownbug"
 )
 
 const outdatedStripeCount = 100
@@ -94,4 +96,31 @@ func TestCodeChangeGoesAroundANodeWithoutSpareSpace(t *testing.T) {
 			require.Nil(t, slot.FindOwner(fullNode))
 		}
 	}
+}
+
+// checkRewriteAfterRetirement retires one of four nodes in a zone, so that every new group needs the other three.
+func checkRewriteAfterRetirement(t *testing.T, fullNodes ...model.NodeID) error {
+	f := newFixture(t, 12, 3)
+	members := f.queueBlobs(7, 1<<20, indexquery.ReasonTransition)
+	f.runSteps()
+	f.queue, f.usage = nil, planner.Usage{3: {Count: 1, Bytes: 1 << 20}}
+	f.stripes = []indexquery.ListedStripe{{ID: model.NewStripeID(1, 3, [8]byte{}), LiveMembers: members}}
+	f.passTime(usageInterval)
+	f.setSpareSpace(SpareSpace{BatchBytes: 1 << 30, TotalBytes: 1 << 30}, fullNodes...)
+	f.view.Map = ringtest.ApplyChange(t, f.view.Map, ring.Change{Retire: []model.NodeID{12}})
+	for range 3 {
+		f.passTime(spaceReportDelay)
+		if f.rewriteStripes() > 0 {
+			return nil
+		}
+	}
+	require.Equal(t, spaceObstacle, f.GetStatus().Obstacle)
+	return fmt.Errorf("no stripe is rewritten into %s while nodes %v lack spare space", f.GetStatus().Code, fullNodes)
+}
+
+// A disk that is over 92.5% full has no spare space, although the rewrite needs little of its free space.
+func TestKnownBugOneFullDiskStopsCodeChange(t *testing.T) {
+	const fullNode = 9 // It is in the zone of the retired node.
+	require.NoError(t, checkRewriteAfterRetirement(t))
+	knownbug.ExpectFailure(t, checkRewriteAfterRetirement(t, fullNode))
 }

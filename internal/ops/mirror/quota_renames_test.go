@@ -2,7 +2,9 @@ package mirror
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"photostore/internal/cluster/model"
+	"photostore/test/knownbug"
 )
 
 // enforceQuota limits the number of objects at the destination. Its policy publishes the keys under public/.
@@ -80,4 +83,39 @@ func TestRenameAtAQuotaDeletesTheOldNameOnlyIfTheNewOneFitsOrAPolicyPublishesIt(
 			s.runLocked(func() { require.Equal(t, expected, s.destination, name) })
 		})
 	}
+}
+
+// checkRenamesAtQuota renames the object "first" to "second", whose upload is refused, and then to "third".
+func checkRenamesAtQuota(t *testing.T, renamesTwice bool) (violation error) {
+	synctest.Test(t, func(t *testing.T) {
+		const content = "renamed content"
+		s := &mockSites{
+			source: map[string]string{}, destination: map[string]string{}, changeTimes: map[string]int64{},
+			configureMirror: func(m *mirror) { m.Concurrency = 1 }, // The tasks run in the order of the log.
+		}
+		_, stop := s.startMirror(t, t.TempDir(), 0)
+		defer stop()
+		s.changeAndWait("first", content)
+		s.enforceQuota(1, "")
+		s.changeAndWait("second", content)
+		s.changeSource("first", "")
+		s.changeSource("waiting", "waiting content")
+		if renamesTwice {
+			s.changeSource("third", content)
+			s.changeSource("second", "")
+		}
+		s.changeAndWait("absent", "")
+		s.runLocked(func() {
+			if !slices.Contains(slices.Collect(maps.Values(s.destination)), content) {
+				violation = fmt.Errorf("the destination has %v, expected a key with %q", s.destination, content)
+			}
+		})
+	})
+	return violation
+}
+
+func TestKnownBugObjectRenamedTwiceAtAQuotaLosesEveryName(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkRenamesAtQuota(t, false))
+	knownbug.ExpectFailure(t, checkRenamesAtQuota(t, true))
 }
