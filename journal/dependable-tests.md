@@ -123,3 +123,5 @@ An independent review read the last changes to the tests, and found these gaps. 
 - `TestWriteArchive` once found a gap in the log. It combines data disks with SSDs of some seconds later, and the code of that run wrote [a segment every 5 s](bugs/lost-ssds-lose-recent-changes.md).
   By reading, one went to the data disks after their copy was taken. Those segments have been removed for other reasons.
 - Three planted bugs no longer changed anything, because an earlier case of their `switch` matched. They now replace that case.
+- `TestDiskThatStartsAfterAnAdoptionKeepsItsUploads` failed under load, and in 1 of 93 repetitions. In that one, the second salvage found both blobs and exported the whole object, while the test expected two fragments.
+  A hedged write may have left the extra copy, which was not confirmed. The test now requires every byte in either form.

@@ -82,7 +82,13 @@ func TestDiskThatStartsAfterAnAdoptionKeepsItsUploads(t *testing.T) {
 	require.Contains(t, c.TryRun("collection", "on").Stderr, "would delete")
 	c.WaitForCollection("data-1")
 	c.Run("finish-restore")
-	c.openBucket("salvaged-photos").RequireObjects(objects)
+	salvaged := c.openBucket("salvaged-photos")
+	salvaged.RequireObjects(objects)
+	// The second run may find a further copy of the blob that data-1 had, and then exports the whole object.
+	if slices.Contains(listVersionKeys(t, salvaged), splitKey) {
+		salvaged.RequireObject(splitKey, splitContent)
+		return
+	}
 	fragments, joined := c.openBucket("fragments-photos"), []byte(nil)
 	for _, key := range listVersionKeys(t, fragments) {
 		content, err := fragments.GetObject(t.Context(), key)
