@@ -11,7 +11,9 @@ changes of the replica count and of weights, re-encryption, coding and a failing
 | After the release's fixes | Four of 240 s: with SSDs, with two zones, plain and coded. They checked 116,367 operations | No violation |
 | After further fixes | Four of 180 s on the same layouts. They checked 137,043 operations | No violation |
 | With the backpressure of the recovery log | Four of 180 s on the same layouts. They checked 99,296 operations | No violation |
-| After the last change to the servers | Two of 100 s, with SSDs and with two zones. They checked 40,749 operations | No violation |
+| After the changes for speed | Two of 100 s, with SSDs and with two zones. They checked 40,749 operations | No violation |
+| The same, in another independent test that also checked ACLs, policies, tags, buckets and access keys | Ten with 151 faults, including overload and full disks. They checked 987,682 values | No violation |
+| After the last change to the servers, which includes the early move of the log and the records of copies | Four of 150 s on the first four layouts. They checked 76,159 operations | No violation |
 
 One process sends only 150 to 300 requests a second. The check has no wrong clocks, held requests, lifecycle rules, tags, ACLs, lossy restores or upgrades, and it searches for no single order of all keys.
 Directed tests, not this check, found the [bugs](bugs/README.md) of this release.
